@@ -76,3 +76,9 @@ Seed 91100255 had a release on probation, `rollback --to last-good`, a deploy an
 ## Undoing a change below level 4
 
 Two bugs were left there. A change to one app has no repeats, so its undoing brings back that app alone from a group that has reverted. And 3.1 reverts alone an app that first ran by an undo. Both need the commit before the change to be a group that can still fail, so `mayPartGroup` refuses just that. Refusing only once the revert is reported would leave the first bug for the hours that the report takes. The price is real: until a site is raised, two commits that wait together are taken back with `apply`, or app by app.
+
+## The drawn test, with more acts
+
+It now draws staged rollbacks and `--to last-good`, and acts after each way back. Of its first 2,100 histories 8 failed, and each was the judge's fault. Seven had a staged rollback that was due and that no report had shown, which may count or not. In one a machine restarted the instance that it had lost to a power cut.
+
+Seed 91100296 was ended by the same change to `wayBack`: a staged hotfix had counted as a deploy before its own second generation, so the cluster chose, and had nothing. One of 6,000 fresh histories fails the naive model (94465: after a freeze, a cancellation and then a rollback both return to the first install, where the model wants a refusal). It has no staged step, and is not traced.

@@ -128,8 +128,6 @@ type savedStep struct {
 	heldBack bool
 	// due is the time that it was staged for, or zero.
 	due time.Time
-	// at is when a rollback or a cancellation was saved.
-	at time.Time
 }
 
 const canaryNode contact.Node = 3
@@ -175,7 +173,7 @@ func (j *joined) act(words []string) {
 		if j.ground.Submit(submission).Refusal != nil {
 			break
 		}
-		back := savedStep{action: submission.Action, due: submission.NotBefore, at: j.ground.Now}
+		back := savedStep{action: submission.Action, due: submission.NotBefore}
 		if !submission.LastGood {
 			back.undoes = j.latestDeploy()
 		}
@@ -323,9 +321,9 @@ func (j *joined) judgeReturn(generation, release uint64) {
 		}
 		return false
 	}
-	// One that fell due before it was delivered may count or not, as the ground or the cluster chooses.
+	// One that has fallen due, and that no report has shown, may count or not.
 	overdue := func(deploy uint64) bool {
-		return slices.ContainsFunc(j.saved[:generation], func(s savedStep) bool { return s.undoes == deploy && !s.due.After(j.saved[generation-1].at) })
+		return slices.ContainsFunc(j.saved[:generation], func(s savedStep) bool { return s.undoes == deploy && !s.due.After(j.leader().node.Now()) })
 	}
 	var before uint64
 	for earlier := range generation {
@@ -333,14 +331,14 @@ func (j *joined) judgeReturn(generation, release uint64) {
 			before = ran
 		}
 	}
-	switch {
+	switch hasRun := slices.Contains(slices.Collect(maps.Values(j.ran)), release); {
 	case takenBack(release):
 		j.faults("generation %d runs release %d, which was taken back", generation, release)
 	case release < before:
 		j.faults("generation %d went back to release %d, past %d", generation, release, before)
-	case release > before && !overdue(release) && slices.Contains(slices.Collect(maps.Values(j.ran)), release):
+	case release > before && hasRun && !overdue(release):
 		j.faults("generation %d brought back release %d, which had given way to %d", generation, release, before)
-	case release > before && j.saved[release-1].heldBack:
+	case release > before && !hasRun && j.saved[release-1].heldBack:
 		j.faults("generation %d started release %d, which was held back", generation, release)
 	case release > before && j.leader().node.Now().Before(j.saved[release-1].due):
 		j.faults("generation %d started release %d before its time", generation, release)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"lodestar/api"
 	"lodestar/internal/content/digest"
@@ -264,4 +265,13 @@ func TestAFixIsRefusedOnlyIfNothingTellsItsBase(t *testing.T) {
 		saved(t, result, 5)
 		equal(t, name, slices.Contains(intentAt(d, "a", 4).Hotfix.Replaces, lt.Release(2).Short()), c.base == 2)
 	}
+}
+
+func TestARollbackOfAStagedHotfixKeepsTheDeployOnItsWay(t *testing.T) {
+	t.Parallel()
+	d, deploy := upgrading(), hotfix(lt.Deploy(3, "a"))
+	deploy.NotBefore = d.Now.Add(time.Hour)
+	saved(t, d.Submit(deploy), 4)
+	saved(t, d.Submit(lt.Act(api.Rollback, "a")), 5)
+	equal(t, "what it returns to", newest(d, "a").Origin, 2)
 }
