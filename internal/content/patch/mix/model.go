@@ -1,6 +1,11 @@
 package mix
 
-import "lodestar/internal/content/patch/version"
+import (
+	"unsafe"
+
+	"lodestar/internal/content/patch/offheap"
+	"lodestar/internal/content/patch/version"
+)
 
 // MaxInputs bounds a model's contexts and guesses together, in version.First.
 const MaxInputs = 16
@@ -133,11 +138,12 @@ func (m *Model) Symbol(v uint32, width int) uint32 {
 		return m.network.symbol(m, v, width)
 	}
 	var buckets [MaxWide]*bucket
+	var ahead lookup
 	n := len(m.Contexts)
 	prefix, node := uint32(1), uint32(16)
 	for shift := width - 1; shift >= 0; shift-- {
 		if node >= 16 {
-			m.findBuckets(&buckets, prefix)
+			m.findBuckets(&buckets, &ahead, prefix)
 			node = 1
 		}
 		for i, b := range buckets[:n] {
@@ -159,19 +165,32 @@ func (m *Model) Symbol(v uint32, width int) uint32 {
 	return prefix - 1<<width
 }
 
-// findBuckets touches every bucket before it needs one, so that the cache misses overlap.
-func (m *Model) findBuckets(found *[MaxWide]*bucket, prefix uint32) {
-	var hashes [MaxWide]uint32
-	table := m.coder.buckets
-	touched := uint32(0)
-	for i := range m.Contexts {
-		hashes[i] = m.hash(i, prefix)
-		at := uint64(hashes[i]) * uint64(len(table)) >> 32
-		touched += table[at][0] + table[at^1][0]
+// A lookup is the hashes of a model's contexts, after some bits of a value.
+type lookup struct {
+	prefix uint32
+	hashes [MaxWide]uint32
+}
+
+// foresee starts to load the buckets that follow a prefix, so that their cache misses overlap each other and whatever comes between.
+func (m *Model) foresee(l *lookup, prefix uint32) {
+	var lines [2 * MaxWide]uintptr
+	table, n := m.coder.buckets, len(m.Contexts)
+	l.prefix = prefix
+	for i := range n {
+		l.hashes[i] = m.hash(i, prefix)
+		at := uint64(l.hashes[i]) * uint64(len(table)) >> 32
+		lines[2*i], lines[2*i+1] = uintptr(unsafe.Pointer(&table[at])), uintptr(unsafe.Pointer(&table[at^1]))
 	}
-	m.coder.touched = touched
+	offheap.PrefetchEach(lines[:2*n])
+}
+
+// findBuckets takes what has been foreseen, which may be for another prefix.
+func (m *Model) findBuckets(found *[MaxWide]*bucket, l *lookup, prefix uint32) {
+	if l.prefix != prefix {
+		m.foresee(l, prefix)
+	}
 	for i := range m.Contexts {
-		found[i] = m.coder.bucket(hashes[i])
+		found[i] = m.coder.bucket(l.hashes[i])
 	}
 }
 

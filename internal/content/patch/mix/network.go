@@ -137,6 +137,7 @@ func (w *network) symbol(m *Model, v uint32, size int) uint32 {
 		return m.show(v, size)
 	}
 	var buckets [MaxWide]*bucket
+	var ahead lookup
 	n := len(m.Contexts)
 	w.prepare(m)
 	for i, g := range m.Guesses {
@@ -145,7 +146,10 @@ func (w *network) symbol(m *Model, v uint32, size int) uint32 {
 	prefix, node := uint32(1), uint32(16)
 	for shift := size - 1; shift >= 0; shift-- {
 		if node >= 16 {
-			m.findBuckets(&buckets, prefix)
+			m.findBuckets(&buckets, &ahead, prefix)
+			if known := !m.coder.decoding || m.coder.rehearsing; known && shift >= 4 {
+				m.foresee(&ahead, prefix<<4|v>>(shift-3)&15)
+			}
 			for i, b := range buckets[:n] {
 				w.rows[i] = &b[0]
 			}
@@ -169,9 +173,13 @@ func (w *network) symbol(m *Model, v uint32, size int) uint32 {
 // show teaches a symbol to the contexts alone.
 func (m *Model) show(v uint32, size int) uint32 {
 	var buckets [MaxWide]*bucket
+	var ahead lookup
 	v &= 1<<size - 1
 	for left := size; left > 0; left -= 4 {
-		m.findBuckets(&buckets, (v|1<<size)>>left)
+		m.findBuckets(&buckets, &ahead, (v|1<<size)>>left)
+		if left > 4 {
+			m.foresee(&ahead, (v|1<<size)>>(left-4))
+		}
 		for shift, node := left-1, uint32(1); shift >= max(left-4, 0); shift-- {
 			bit := v >> shift & 1
 			for _, b := range buckets[:len(m.Contexts)] {

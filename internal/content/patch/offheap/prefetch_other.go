@@ -5,3 +5,5 @@ package offheap
 import "unsafe"
 
 func prefetch(unsafe.Pointer) {}
+
+func prefetchEach([]uintptr) {}
