@@ -402,11 +402,7 @@ func (a *applier) view(e extent) (scratch.Blob, error) {
 func (a *applier) assemble(n *node) (err error) {
 	closer, parts := a.closer(n, a.memory), blobsOf(n.parts)
 	if n.isFile() {
-		w := &chunker{sink: a}
-		if err := closer.Close(a.ctx, w, n.format, parts); err != nil {
-			return err
-		}
-		n.chunks, err = w.finish()
+		n.chunks, err = chunked(a, func(w io.Writer) error { return closer.Close(a.ctx, w, n.format, parts) })
 		return err
 	}
 	w := a.store.NewWriter()

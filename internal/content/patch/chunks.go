@@ -1,10 +1,12 @@
 package patch
 
 import (
-	"bytes"
+	"cmp"
 	"io"
-	"slices"
+	"sync"
 
+	"lodestar/internal/content/patch/offheap"
+	"lodestar/internal/content/patch/ordered"
 	"lodestar/internal/content/patch/scratch"
 	"lodestar/internal/content/release"
 )
@@ -61,46 +63,74 @@ func (n *node) cut() (err error) {
 	return err
 }
 
-// chunker cuts what is written to it into chunks for a sink.
+// A batch is what a chunker gathers before other cores hash and store that.
+type batch [1<<20 + release.MaxChunk]byte
+
+var batches = sync.Pool{New: func() any { return new(batch) }}
+
+// chunker cuts what is written to it into chunks for a sink. Only cutting has to go in order, and it is a quarter of the work.
 type chunker struct {
-	sink    release.Sink
-	pending bytes.Buffer
-	chunks  []release.Chunk
+	sink   release.Sink
+	batch  *batch
+	filled int
+	stored *ordered.Queue[[]release.Chunk]
+	chunks []release.Chunk
+}
+
+// chunked gives a sink the chunks of what write writes.
+func chunked(sink release.Sink, write func(io.Writer) error) (chunks []release.Chunk, err error) {
+	c := &chunker{sink: sink, batch: batches.Get().(*batch)}
+	c.stored = ordered.New(min(workers(), 3), func(more []release.Chunk) error {
+		c.chunks = append(c.chunks, more...)
+		return nil
+	})
+	var last []release.Chunk
+	err = offheap.Guard(func() error { return write(c) })
+	if err == nil {
+		last, err = release.Split(c.batch[:c.filled], sink)
+	}
+	batches.Put(c.batch)
+	err = cmp.Or(c.stored.Wait(), err)
+	return append(c.chunks, last...), err
 }
 
 func (c *chunker) Write(p []byte) (int, error) {
-	for piece := range slices.Chunk(p, release.MaxChunk) {
-		c.pending.Write(piece)
-		if err := c.drain(release.MaxChunk); err != nil {
-			return 0, err
+	for rest := p; len(rest) > 0; {
+		n := copy(c.batch[c.filled:], rest)
+		rest, c.filled = rest[n:], c.filled+n
+		if c.filled == len(c.batch) {
+			if err := c.handOver(); err != nil {
+				return 0, err
+			}
 		}
 	}
 	return len(p), nil
 }
 
-// drain cuts for as long as least bytes are pending.
-func (c *chunker) drain(least int) error {
-	for c.pending.Len() >= least {
-		data := c.pending.Next(release.Cut(c.pending.Bytes()))
-		chunk := release.ChunkOf(data)
-		if err := c.sink.Put(chunk, data); err != nil {
-			return err
-		}
-		c.chunks = append(c.chunks, chunk)
+// handOver cuts a full batch, and begins the next with what is left.
+func (c *chunker) handOver() error {
+	full, rest := c.batch, c.batch[:]
+	var pieces [][]byte
+	for len(rest) >= release.MaxChunk {
+		n := release.Cut(rest)
+		pieces, rest = append(pieces, rest[:n]), rest[n:]
 	}
-	return nil
-}
-
-func (c *chunker) finish() ([]release.Chunk, error) {
-	err := c.drain(1)
-	return c.chunks, err
+	c.batch = batches.Get().(*batch)
+	c.filled = copy(c.batch[:], rest)
+	return c.stored.Go(func() ([]release.Chunk, error) {
+		defer batches.Put(full)
+		chunks := make([]release.Chunk, len(pieces))
+		for i, data := range pieces {
+			chunks[i] = release.ChunkOf(data)
+			if err := c.sink.Put(chunks[i], data); err != nil {
+				return nil, err
+			}
+		}
+		return chunks, nil
+	})
 }
 
 // split gives a blob's chunks to a sink.
 func split(data scratch.Blob, sink release.Sink) ([]release.Chunk, error) {
-	c := chunker{sink: sink}
-	if err := scratch.Copy(&c, data); err != nil {
-		return nil, err
-	}
-	return c.finish()
+	return chunked(sink, func(w io.Writer) error { return scratch.Copy(w, data) })
 }

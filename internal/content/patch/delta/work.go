@@ -8,7 +8,7 @@ func Slow(head []byte) bool {
 }
 
 // Processor seconds for each MB: of arithmetic code, of targets that it edits, and of floats.
-const codeSeconds, editedSeconds, floatSeconds = 10, 0.04, 0.08
+const codeSeconds, editedSeconds, floatSeconds = 16, 0.1, 0.08
 
 // Work says about how many processor seconds a Slow delta takes to decode, and how many cores it can keep busy.
 func Work(delta []byte, sourceSize, targetSize int) (seconds float64, lanes int) {
