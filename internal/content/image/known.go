@@ -48,7 +48,7 @@ func (i *Image) facts(n int, memory Memory, total *tally) (facts Facts, err erro
 	if known, ok := memory.Recall(name); ok {
 		return known, inLayer(n, total.add(known.Size, known.Entries))
 	}
-	err = i.readLayer(n, func(stream io.Reader) (err error) {
+	err = i.readLayer(n, Decompress, func(stream io.Reader) (err error) {
 		facts, err = factsOf(stream, total)
 		return err
 	})

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lodestar/internal/content/filetree"
+	"lodestar/internal/content/gunzip"
 	"lodestar/internal/content/release"
 )
 
@@ -99,7 +100,7 @@ func inLayer(n int, err error) error {
 
 // readLayer gives use a layer's tar, and then checks both that and its blob. Each hash, the
 // decompressor and use have a core of their own, so the slowest of them sets the time.
-func (i *Image) readLayer(n int, use func(io.Reader) error) (err error) {
+func (i *Image) readLayer(n int, decompress decompressor, use func(io.Reader) error) (err error) {
 	defer func() {
 		// The bytes are anyone's, and on this goroutine no caller could keep a decoder's fault from ending the process.
 		if fault := recover(); fault != nil {
@@ -118,7 +119,7 @@ func (i *Image) readLayer(n int, use func(io.Reader) error) (err error) {
 	defer packed.Close()
 	stream, inner := packed, outer
 	if head := bytes.NewReader(packed.peek()); blob != content || IsCompressed(head) {
-		decoder, err := Decompress(head, packed)
+		decoder, err := decompress(head, packed)
 		if err != nil {
 			return err
 		}
@@ -140,6 +141,16 @@ func (i *Image) readLayer(n int, use func(io.Reader) error) (err error) {
 		return errMismatch
 	}
 	return nil
+}
+
+type decompressor func(head io.ReaderAt, stream io.Reader) (io.ReadCloser, error)
+
+// decompressOnAllCores takes more memory than a machine may have to spare.
+func decompressOnAllCores(head io.ReaderAt, stream io.Reader) (io.ReadCloser, error) {
+	if layerType(head) == oci.MediaTypeImageLayerGzip {
+		return gunzip.NewReader(stream), nil
+	}
+	return Decompress(head, stream)
 }
 
 // Decompress opens a stream that may be compressed as a layer can be. head has its first bytes.

@@ -116,7 +116,7 @@ func (w *layoutWriter) Put(chunk release.Chunk, data []byte) error {
 // Split inflates a layer into chunks, and learns its facts on the way.
 func (i *Image) Split(ctx context.Context, n int, sink release.Sink) (Known, error) {
 	known := Known{Content: i.Config.RootFS.DiffIDs[n]}
-	err := i.readLayer(n, func(stream io.Reader) error {
+	err := i.readLayer(n, decompressOnAllCores, func(stream io.Reader) error {
 		toCut, copied := io.Pipe()
 		var cutting errgroup.Group
 		cutting.Go(func() (err error) {

@@ -58,7 +58,7 @@ func newUnpacker(root string) *unpacker {
 
 func (u *unpacker) unpack(i *Image, n int) error {
 	u.added, u.parents = map[string]bool{}, map[string]string{}
-	return i.readLayer(n, func(stream io.Reader) error { return eachIn(stream, u.apply) })
+	return i.readLayer(n, Decompress, func(stream io.Reader) error { return eachIn(stream, u.apply) })
 }
 
 type unpacker struct {

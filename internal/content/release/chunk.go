@@ -93,10 +93,22 @@ func Cut(data []byte) int {
 // roll returns how many bytes it takes for the hash to fall below a bound, or -1.
 func roll(data []byte, hash, below uint64) (int, uint64) {
 	table := &gear
-	for i, b := range data {
+	done := 0
+	for ; done+4 <= len(data); done += 4 { // the loop's own test would take as long as the hash
+		four := data[done : done+4 : done+4]
+		a := hash<<1 + table[four[0]]
+		b := a<<1 + table[four[1]]
+		c := b<<1 + table[four[2]]
+		d := c<<1 + table[four[3]]
+		if a < below || b < below || c < below || d < below {
+			break
+		}
+		hash = d
+	}
+	for i, b := range data[done:] {
 		hash = hash<<1 + table[b]
 		if hash < below {
-			return i + 1, hash
+			return done + i + 1, hash
 		}
 	}
 	return -1, hash
