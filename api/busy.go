@@ -14,9 +14,13 @@ import (
 // JobHeader gives a request a name, under which its replica says that it is still at work on it.
 const JobHeader = "Lodestar-Job"
 
-// slowestLook, in bytes a second, allows for copying, measuring and inspecting a release. A replica
-// that takes longer may have a failing disk, so the others are asked too, whatever it says.
-const slowestLook = 50_000_000
+// A replica has leastLook, and a second for each slowestLook bytes, to copy, measure and inspect a release. One that takes
+// longer may have a failing disk, so the others are asked too, whatever it says. The work on a small release is cheap to repeat.
+const (
+	leastLook    = 2 * time.Second
+	slowestLook  = 50_000_000
+	smallRelease = 8_000_000
+)
 
 type busyKey struct{}
 
@@ -26,7 +30,10 @@ func withWorkOn(ctx context.Context, artifacts []*release.Artifact) context.Cont
 	for _, artifact := range artifacts {
 		size += artifact.Size()
 	}
-	return context.WithValue(ctx, busyKey{}, time.Duration(size/slowestLook)*time.Second)
+	if size < smallRelease {
+		return ctx
+	}
+	return context.WithValue(ctx, busyKey{}, leastLook+time.Duration(size/slowestLook)*time.Second)
 }
 
 // askAfter keeps asking a replica whether it is at work on such a request, until stop. Each yes counts as

@@ -139,6 +139,8 @@ func (p *process) serve(address spec.Address, secure *tls.Config, handler http.H
 	server := &http.Server{
 		Handler: handler, ReadHeaderTimeout: 30 * time.Second, IdleTimeout: 2 * time.Minute,
 		ErrorLog: slog.NewLogLogger(p.log.Handler(), slog.LevelWarn),
+		// An upload sends this much in each round trip. The default is a quarter of it, and this is the most allowed.
+		HTTP2: &http.HTTP2Config{MaxReceiveBufferPerConnection: 4<<20 - 1},
 	}
 	p.closeLater(server)
 	go func() {

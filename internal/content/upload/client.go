@@ -104,21 +104,22 @@ func (c Client) send(ctx context.Context, m *release.Manifest, source release.So
 // others end, since the replica keeps whatever reaches it.
 func (c Client) sendChunks(ctx context.Context, m *release.Manifest, source release.Source, positions []uint32, progress func(sent, total int64)) (failure error) {
 	type outcome struct {
-		bytes int64
-		took  time.Duration
-		err   error
+		bytes         int64
+		packing, took time.Duration
+		err           error
 	}
 	var window Window
+	way := gear{began: time.Now()}
 	var streams, underWay, sent int64
 	outcomes, total := make(chan outcome), m.SizeAt(positions)
 	for progress(0, total); streams > 0 || len(positions) > 0 && failure == nil; {
 		if len(positions) > 0 && failure == nil && streams < mostStreams && underWay < window.Size() {
-			batch := firstBatch(m, positions, min(window.Size()/batchesPerWindow, MaxBody))
-			positions, streams, underWay = positions[len(batch):], streams+1, underWay+m.SizeAt(batch)
+			some, compress := firstBatch(m, positions, min(window.Size()/batchesPerWindow, MaxBody)), c.compress && !way.plain
+			positions, streams, underWay = positions[len(some):], streams+1, underWay+m.SizeAt(some)
 			go func() {
 				began := time.Now()
-				err := c.sendBatch(ctx, m, source, batch)
-				outcomes <- outcome{m.SizeAt(batch), time.Since(began), err}
+				packing, err := c.sendBatch(ctx, m, source, some, compress)
+				outcomes <- outcome{m.SizeAt(some), packing, time.Since(began), err}
 			}()
 			continue
 		}
@@ -126,6 +127,7 @@ func (c Client) sendChunks(ctx context.Context, m *release.Manifest, source rele
 		streams, underWay, failure = streams-1, underWay-done.bytes, cmp.Or(failure, done.err)
 		if done.err == nil {
 			window.Note(done.bytes, done.took)
+			way.note(time.Now(), done.bytes, done.packing, done.took-done.packing)
 			sent += done.bytes
 			progress(sent, total)
 		}
@@ -144,18 +146,30 @@ func firstBatch(m *release.Manifest, positions []uint32, size int64) []uint32 {
 	return positions
 }
 
-func (c Client) sendBatch(ctx context.Context, m *release.Manifest, source release.Source, batch []uint32) (err error) {
-	body := make([]byte, 0, int(m.SizeAt(batch))+positionSize*len(batch))
-	for _, position := range batch {
-		if body, err = source.Append(binary.BigEndian.AppendUint32(body, position), m.Chunks()[position]); err != nil {
-			return err
+// sendBatch also gives the time that it spent compressing.
+func (c Client) sendBatch(ctx context.Context, m *release.Manifest, source release.Source, positions []uint32, compress bool) (packing time.Duration, err error) {
+	plain, packed := buffers.Get().(*buffer), buffers.Get().(*buffer)
+	b := batch{body: plain[:0]}
+	for _, position := range positions {
+		if b.body, err = source.Append(binary.BigEndian.AppendUint32(b.body, position), m.Chunks()[position]); err != nil {
+			return 0, err
 		}
 	}
-	coding := ""
-	if c.compress {
-		body, coding = encoded(body)
+	if compress {
+		began := time.Now()
+		b = b.compressed(packed)
+		packing = time.Since(began)
 	}
-	_, _, err = c.post(ctx, c.HTTP, "/"+m.ID().String()+"/chunks", body, coding)
+	if err := c.postBatch(ctx, m, b); err != nil {
+		return 0, err // the transport may still be reading the body
+	}
+	buffers.Put(plain)
+	buffers.Put(packed)
+	return packing, nil
+}
+
+func (c Client) postBatch(ctx context.Context, m *release.Manifest, b batch) error {
+	_, _, err := c.post(ctx, c.HTTP, "/"+m.ID().String()+"/chunks", b.body, b.coding)
 	return err
 }
 

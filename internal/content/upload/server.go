@@ -15,7 +15,7 @@
 package upload
 
 import (
-	"bufio"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -32,9 +32,6 @@ import (
 	"lodestar/internal/protocol/wire"
 )
 
-// idleLimit is how long an upload keeps its chunks without a request.
-const idleLimit = 30 * time.Minute
-
 // Server is the ground's side.
 type Server struct {
 	http.Handler
@@ -44,6 +41,12 @@ type Server struct {
 	Plain bool
 	// Stored, if set, is told of each release that is committed, with the positions of the chunks that its upload brought.
 	Stored func(m *release.Manifest, brought []uint32)
+	// Idle is how long an upload keeps its chunks without a request.
+	Idle time.Duration
+	// Admit, if set, may refuse an upload for the bytes that it would bring.
+	Admit func(lacking int64) error
+	// Peers, if set, gives the servers to which each large upload's chunks are passed on.
+	Peers func() []Client
 
 	store     *store.Store
 	commit    func(*release.Manifest) error
@@ -59,13 +62,14 @@ type session struct {
 	lacked   []uint32
 	lease    *store.Lease
 	expiry   *time.Timer
+	feeds    []*feed
 }
 
 // NewServer puts chunks in chunks. It calls commit once a release's are all
 // there, and abandoned when an upload has left some that no release names.
 func NewServer(chunks *store.Store, commit func(*release.Manifest) error, abandoned func()) *Server {
 	mux := http.NewServeMux()
-	s := &Server{Handler: mux, store: chunks, commit: commit, abandoned: abandoned, uploads: map[string]*session{}}
+	s := &Server{Handler: mux, Idle: 30 * time.Minute, store: chunks, commit: commit, abandoned: abandoned, uploads: map[string]*session{}}
 	s.Base = func(_ context.Context, id digest.Sum) (*release.Manifest, error) { return chunks.Manifest(id) }
 	mux.HandleFunc("POST /missing", func(w http.ResponseWriter, r *http.Request) { s.serveMissing(w, r, false) })
 	mux.HandleFunc("POST /begin", func(w http.ResponseWriter, r *http.Request) { s.serveMissing(w, r, true) })
@@ -112,6 +116,12 @@ func (s *Server) serveMissing(w http.ResponseWriter, r *http.Request, begin bool
 	if m == nil {
 		return
 	}
+	if begin && s.Admit != nil {
+		if err := s.Admit(m.SizeAt(s.store.Missing(m))); err != nil {
+			http.Error(w, err.Error(), http.StatusInsufficientStorage)
+			return
+		}
+	}
 	if begin {
 		s.begin(m)
 	}
@@ -140,6 +150,11 @@ func (s *Server) noteLacked(m *release.Manifest, missing []uint32) {
 	defer s.mu.Unlock()
 	if upload := s.uploads[m.ID().String()]; upload != nil && upload.lacked == nil {
 		upload.lacked = missing
+		if s.Peers != nil && m.SizeAt(missing) > leastFed {
+			for _, peer := range s.Peers() {
+				upload.feeds = append(upload.feeds, newFeed(peer, m))
+			}
+		}
 	}
 }
 
@@ -150,7 +165,7 @@ func (s *Server) begin(m *release.Manifest) {
 		return
 	}
 	upload := &session{manifest: m, lease: s.store.Lease()}
-	upload.expiry = time.AfterFunc(idleLimit, func() {
+	upload.expiry = time.AfterFunc(s.Idle, func() {
 		s.end(upload)
 		s.abandoned()
 	})
@@ -168,23 +183,19 @@ func (s *Server) end(upload *session) {
 }
 
 // withSession answers 409 whenever beginning again would help.
-func (s *Server) withSession(serve func(*session, io.Reader) error) http.HandlerFunc {
+func (s *Server) withSession(serve func(*session, *http.Request) error) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		s.mu.Lock()
 		upload := s.uploads[r.PathValue("id")]
 		if upload != nil {
-			upload.expiry.Reset(idleLimit)
+			upload.expiry.Reset(s.Idle)
 		}
 		s.mu.Unlock()
 		if upload == nil {
 			http.Error(w, "no such upload is in progress", http.StatusConflict)
 			return
 		}
-		body, err := decoded(r)
-		if err == nil {
-			err = serve(upload, body)
-		}
-		switch {
+		switch err := serve(upload, r); {
 		case errors.Is(err, release.ErrMissing):
 			http.Error(w, err.Error(), http.StatusConflict)
 		case errors.Is(err, errBadChunk):
@@ -202,33 +213,51 @@ func (s *Server) withSession(serve func(*session, io.Reader) error) http.Handler
 
 var errBadChunk = errors.New("a chunk does not match the manifest")
 
-func (s *Server) receive(upload *session, body io.Reader) error {
-	chunks := upload.manifest.Chunks()
-	in, buf := bufio.NewReader(body), make([]byte, release.MaxChunk)
-	for {
-		if _, err := io.ReadFull(in, buf[:4]); err == io.EOF {
-			return nil
-		} else if err != nil {
-			return err
+func (s *Server) receive(upload *session, r *http.Request) error {
+	given := buffers.Get().(*buffer)
+	defer buffers.Put(given)
+	b, unread := readBatch(r, given)
+	if unread == nil {
+		s.mu.Lock()
+		feeds := upload.feeds
+		s.mu.Unlock()
+		passOn(b, feeds)
+	}
+	inflated := buffers.Get().(*buffer)
+	defer buffers.Put(inflated)
+	// Of a request that broke off, the whole chunks are kept.
+	plain, err := b.plain(inflated)
+	if err == nil {
+		err = s.storeAll(upload.manifest.Chunks(), plain)
+	}
+	return cmp.Or(unread, err)
+}
+
+func (s *Server) storeAll(chunks []release.Chunk, body []byte) error {
+	for len(body) > 0 {
+		if len(body) < positionSize {
+			return io.ErrUnexpectedEOF
 		}
-		position := binary.BigEndian.Uint32(buf)
+		position, rest := binary.BigEndian.Uint32(body), body[positionSize:]
 		if int(position) >= len(chunks) {
 			return fmt.Errorf("%w: it has no position %d", errBadChunk, position)
 		}
-		data := buf[:chunks[position].Size]
-		if _, err := io.ReadFull(in, data); err != nil {
-			return err
+		chunk := chunks[position]
+		if len(rest) < int(chunk.Size) {
+			return io.ErrUnexpectedEOF
 		}
-		if release.ChunkOf(data) != chunks[position] {
+		if release.ChunkOf(rest[:chunk.Size]) != chunk {
 			return fmt.Errorf("%w: at position %d", errBadChunk, position)
 		}
-		if err := s.store.Put(chunks[position], data); err != nil {
+		if err := s.store.Put(chunk, rest[:chunk.Size]); err != nil {
 			return err
 		}
+		body = rest[chunk.Size:]
 	}
+	return nil
 }
 
-func (s *Server) finish(upload *session, _ io.Reader) error {
+func (s *Server) finish(upload *session, _ *http.Request) error {
 	if err := s.commit(upload.manifest); err != nil {
 		return err
 	}

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/iotest"
+	"testing/synctest"
 	"time"
 
 	"lodestar/internal/content/digest"
@@ -189,5 +190,47 @@ func TestAManifestThatCannotBeReadIsNotCalledBad(t *testing.T) {
 	g.server.ServeHTTP(answer, httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/begin", iotest.ErrReader(os.ErrDeadlineExceeded)))
 	if answer.Code != http.StatusServiceUnavailable {
 		t.Errorf("it answered %d: %s", answer.Code, answer.Body)
+	}
+}
+
+func TestChunksArePassedOnAndASlowPeerHoldsUpNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g, client := newGround(t)
+		quick, toQuick := newGround(t)
+		frozen, toFrozen := newGround(t)
+		full, toFull := newGround(t)
+		thaw := make(chan struct{})
+		frozen.before = func(*http.Request) error { <-thaw; return errors.New("it was frozen") }
+		full.server.Admit = func(lacking int64) error { return fmt.Errorf("no room for %d bytes", lacking) }
+		g.server.Peers = func() []Client { return []Client{toFrozen, toQuick, toFull} }
+		m, source := sample(4 << 20)
+		if err := client.Send(t.Context(), m, source, nil); err != nil {
+			t.Fatal(err)
+		}
+		synctest.Wait()
+		if missing := quick.Missing(m); len(missing) > 0 || quick.Has(m.ID()) || full.Bytes() > 0 {
+			t.Errorf("one peer lacks %d chunks, and keeps the release: %v; the full one took %d bytes", len(missing), quick.Has(m.ID()), full.Bytes())
+		}
+		close(thaw)
+	})
+}
+
+func TestPlainBytesAreSentOnlyWhereTheyAreQuicker(t *testing.T) {
+	const compressors, shrinks = 600e6, 3
+	for line, want := range map[float64]int{1e6: 0, 100e6: 0, 400e6: 3, 2000e6: 19} {
+		now, plain := time.Unix(0, 0), 0
+		way := gear{began: now}
+		for range 20 {
+			packing, posting := stretchSize/compressors, stretchSize/shrinks/line
+			if way.plain {
+				packing, posting, plain = 0, stretchSize/line, plain+1
+			}
+			seconds := func(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }
+			now = now.Add(seconds(max(packing, posting)))
+			way.note(now, stretchSize, seconds(packing), seconds(posting))
+		}
+		if plain != want {
+			t.Errorf("at %.0f MB/s, %d stretches of 20 were plain", line/1e6, plain)
+		}
 	}
 }

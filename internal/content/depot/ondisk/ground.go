@@ -109,6 +109,7 @@ func (g *Ground) OnSurplus(collect func()) {
 func (g *Ground) Handler() http.Handler {
 	mux := g.routes()
 	mux.Handle("POST /content/v1/copies/{id}", withID(g.serveCopy))
+	mux.Handle("POST "+fedPath+"/", fedUploads(g))
 	mux.Handle("GET /content/v1/patches/{id}", withID(g.patches.serve))
 	return mux
 }

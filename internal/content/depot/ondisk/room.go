@@ -94,9 +94,11 @@ func (a *aboveFloor) Read(p []byte) (int, error) {
 }
 
 // Uploads serves operators' uploads. Whoever mounts it must authenticate them.
-func (g *Ground) Uploads() http.Handler {
+func (g *Ground) Uploads() http.Handler { return guardUploads(g, g.uploads) }
+
+func guardUploads(g *Ground, server http.Handler) http.Handler {
 	// This answers 503 when the request's context ends, so that the client goes to another replica.
-	uploads := http.TimeoutHandler(g.uploads, math.MaxInt64, "")
+	uploads := http.TimeoutHandler(server, math.MaxInt64, "")
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		ctx, stop := g.disk.Watch(r.Context())
 		defer stop()

@@ -13,6 +13,7 @@ import (
 
 	"lodestar/internal/content/digest"
 	"lodestar/internal/content/release"
+	"lodestar/internal/content/upload"
 	"lodestar/internal/platform/lan"
 	"lodestar/internal/protocol/wire"
 )
@@ -39,9 +40,11 @@ type earlyCopy struct {
 	err  error
 }
 
-// CopyUploadsEarly has each small upload copied while its submission is being authenticated. A larger one
-// waits for Secure, since the ground may yet find that the others have no room for it. Call it before Uploads.
-func (g *Ground) CopyUploadsEarly() { g.uploads.Stored = g.copyEarly }
+// CopyUploadsEarly has each small upload copied while its submission is being authenticated. A larger one's chunks are passed on as
+// they come, but it is kept only at Secure, since the ground may yet find that the others have no room for it. Call it before Uploads.
+func (g *Ground) CopyUploadsEarly() {
+	g.uploads.Stored, g.uploads.Peers = g.copyEarly, func() []upload.Client { return feedPeers(g) }
+}
 
 func (g *Ground) copyEarly(m *release.Manifest, brought []uint32) {
 	if len(brought) == 0 || m.SizeAt(brought) > mostOffered {
