@@ -35,7 +35,10 @@ func (l *Ledger) Reuse(deploy api.Submission, clusters []string) (api.Submission
 			named.Version = ""
 		}
 		origin, _ := l.Generation(deploy.App, step.Origin)
-		named.NoteSource(cluster, origin.Sources[from])
+		// With its source, a release that was made for other processors would pass for what that source makes here.
+		if made, _ := l.Step(from, deploy.App, step.Origin); !outgrown(l.sites[cluster], made) {
+			named.NoteSource(cluster, origin.Sources[from])
+		}
 	}
 	if len(named.AllReleases()) == 1 {
 		named.Releases = nil
@@ -136,7 +139,11 @@ func builtFor(pair *Pair, deploy api.Submission) spec.Architectures {
 // Widened reports whether the cluster has gained an architecture since the release that is wanted there was derived for it.
 func (l *Ledger) Widened(pair *Pair) bool {
 	deployed, _ := l.Step(pair.Cluster, pair.App, pair.Newest().Origin)
-	return deployed.Built != 0 && pair.site.Report.Architectures&^deployed.Built != 0
+	return outgrown(pair.site, deployed)
+}
+
+func outgrown(site *Site, deployed Step) bool {
+	return site != nil && deployed.Built != 0 && site.Report.Architectures&^deployed.Built != 0
 }
 
 func (l *Ledger) sameArchitectures(a, b string) bool {

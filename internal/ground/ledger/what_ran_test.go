@@ -163,3 +163,17 @@ func TestARollbackPastAStagedDeployIsRefusedWhereTheSiteCannotChoose(t *testing.
 		t.Errorf("the refusal: %v", refusal)
 	}
 }
+
+func TestAPromotionToOtherProcessorsDoesNotPassForItsSource(t *testing.T) {
+	t.Parallel()
+	d, deploy := lt.New(), lt.Deploy(1, "a")
+	deploy.Sources = map[string]digest.Sum{"a": lt.Release(100)}
+	d.Hear("a", message.Report{Architectures: 1})
+	d.Hear("b", message.Report{Architectures: 1})
+	d.Hear("c", message.Report{Architectures: 2})
+	d.Submit(deploy)
+	promoted, refusal := d.Reuse(api.Submission{Action: api.Deploy, App: lt.App, ReleaseOf: 1}, []string{"b", "c"})
+	equal(t, "whether it is refused", refusal != nil, false)
+	equal(t, "the like cluster's source", promoted.Sources["b"], lt.Release(100))
+	equal(t, "the other's", promoted.Sources["c"], digest.Sum{})
+}

@@ -9,6 +9,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 
 	oci "github.com/opencontainers/go-digest"
 
@@ -111,6 +112,8 @@ type artifactOpener struct {
 	// signed is that of its sources.
 	signed bool
 	layers *image.Learnt
+	// promotedTo is servedByOne, which asks the ground once at most.
+	promotedTo func() ([]api.Cluster, error)
 }
 
 type openSource struct {
@@ -135,6 +138,10 @@ func (o *artifactOpener) open(sources artifactSources) (api.Artifacts, error) {
 	if err != nil {
 		return nil, err
 	}
+	o.promotedTo = sync.OnceValues(func() ([]api.Cluster, error) {
+		fleet, err := o.client.Clusters(o.ctx, api.Targets{})
+		return servedByOne(clusters, fleet), err
+	})
 	offered := map[string]*forms{}
 	for _, cluster := range clusters {
 		name, _ := sources.of(cluster)

@@ -10,7 +10,6 @@ import (
 	"lodestar/internal/content/inflate"
 	"lodestar/internal/content/release"
 	"lodestar/internal/protocol/level"
-	"lodestar/internal/protocol/spec"
 )
 
 // platforms are what a cluster needs of an image. With no architectures, that is every build.
@@ -32,8 +31,10 @@ func (o *artifactOpener) formsFor(name string, cluster api.Cluster) (*forms, err
 		return nil, err
 	}
 	app, architectures := o.submission.Spec.For(cluster.Name, cluster.Labels), architecturesOf(cluster)
-	if source.image == nil && (o.signed || needsEveryBuild(app, cluster)) {
-		architectures = nil
+	if source.image == nil {
+		if architectures, err = o.buildsToKeep(source, app, cluster); err != nil {
+			return nil, err
+		}
 	}
 	key := platforms{strings.Join(architectures, " and "), source.image != nil && len(app.Machines) > 0}
 	switch {
@@ -45,12 +46,6 @@ func (o *artifactOpener) formsFor(name string, cluster api.Cluster) (*forms, err
 		source.forms[key], err = o.archivedForms(source, architectures)
 	}
 	return source.forms[key], err
-}
-
-// needsEveryBuild reports whether an archive's builds may be wanted on processors that a cluster does not report. A
-// pod may run on any node, an app of all machines on one that joins later, and a machine that is down may never have told its own.
-func needsEveryBuild(app spec.App, cluster api.Cluster) bool {
-	return app.Runtime != spec.Container || app.Replicas == spec.All || cluster.MachinesDown > 0 || !takesDerived(cluster)
 }
 
 // takesDerived is false at the first level, whose patches cannot see into zstd layers that it holds. They would all be sent again.

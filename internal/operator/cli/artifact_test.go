@@ -71,20 +71,29 @@ func TestAnArchiveKeepsEveryBuildWhereAnotherProcessorMayNeedOne(t *testing.T) {
 		return imagetest.Image{Architecture: name, Layers: [][]byte{imagetest.Layer(imagetest.File("a", name))}}
 	}
 	archive := imagetest.Layout(build("amd64"), build("arm64")).Write(t.TempDir())
+	besides := func(others ...api.Cluster) func(*artifactOpener, *api.Cluster) {
+		return func(o *artifactOpener, c *api.Cluster) {
+			o.promotedTo = func() ([]api.Cluster, error) { return servedByOne([]api.Cluster{*c}, append(others, *c)), nil }
+		}
+	}
 	for name, c := range map[string]struct {
 		edit   func(*artifactOpener, *api.Cluster)
 		builds int
 	}{
-		"one processor":      {func(*artifactOpener, *api.Cluster) {}, 1},
-		"no report":          {func(_ *artifactOpener, c *api.Cluster) { c.Architectures = nil }, 2},
-		"a machine is down":  {func(_ *artifactOpener, c *api.Cluster) { c.MachinesDown = 1 }, 2},
-		"on all machines":    {func(o *artifactOpener, _ *api.Cluster) { o.submission.Spec.Replicas = spec.All }, 2},
-		"pods":               {func(o *artifactOpener, _ *api.Cluster) { o.submission.Spec.Runtime = spec.Kubernetes }, 2},
-		"signed beforehand":  {func(o *artifactOpener, _ *api.Cluster) { o.signed = true }, 2},
-		"at the first level": {func(_ *artifactOpener, c *api.Cluster) { c.Level = 1 }, 2},
+		"one processor":       {func(*artifactOpener, *api.Cluster) {}, 1},
+		"no report":           {func(_ *artifactOpener, c *api.Cluster) { c.Architectures = nil }, 2},
+		"a machine is down":   {func(_ *artifactOpener, c *api.Cluster) { c.MachinesDown = 1 }, 2},
+		"on all machines":     {func(o *artifactOpener, _ *api.Cluster) { o.submission.Spec.Replicas = spec.All }, 2},
+		"pods":                {func(o *artifactOpener, _ *api.Cluster) { o.submission.Spec.Runtime = spec.Kubernetes }, 2},
+		"signed beforehand":   {func(o *artifactOpener, _ *api.Cluster) { o.signed = true }, 2},
+		"the rest is alike":   {besides(api.Cluster{Name: "mars", Architectures: []string{"arm64"}}), 1},
+		"the rest differs":    {besides(api.Cluster{Name: "mars", Architectures: []string{"amd64"}}), 2},
+		"the rest is unknown": {besides(api.Cluster{Name: "mars"}), 2},
+		"at the first level":  {func(_ *artifactOpener, c *api.Cluster) { c.Level = 1 }, 2},
 	} {
 		opener := &artifactOpener{ctx: t.Context(), submission: api.Submission{Spec: spec.App{Runtime: spec.Container, Replicas: 1}}, opened: map[string]*openSource{}}
 		cluster := api.Cluster{Level: 3, Architectures: []string{"arm64"}}
+		besides()(opener, &cluster)
 		c.edit(opener, &cluster)
 		offered, err := opener.formsFor(archive, cluster)
 		if err != nil {
