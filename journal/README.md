@@ -128,6 +128,7 @@ To learn the design, begin with [custody](custody-by-state.md), [scheduling](sch
 - [Urgent work first, and stages that overlap](overlap-at-a-site.md)
 - [A slow disk delays only bulk](slow-disks.md)
 - [Machines decode for their controllers](lending.md)
+- [Where a controller's time goes](faster-decoding.md)
 - [A shim for each instance](shim.md)
 - [Containers as supervised processes](containers.md)
 - [Kubernetes as a runtime](kubernetes.md)

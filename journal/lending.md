@@ -29,3 +29,5 @@ A thread with a low priority keeps its P, and the goroutines of a unit's lanes w
 
 ## What failed
 A late unit first got a second place only while no other unit waited for a first. Under a backlog that is never, and a test with a machine that took an hour took that hour.
+
+A unit first went elsewhere only once it was late by its estimate. Where the controller is much faster than its machines, lending could then take three times as long as not lending. Now an idle controller repeats any unit that has been out for three seconds.

@@ -14,11 +14,13 @@ On disks of 5 MB/s, an urgent deploy of 1 kB took 1 s alone and 50 s beside a ro
 |---|--:|--:|--:|
 | Before | | 50 s | 4 |
 | Portions that grow fourfold from 1 MB, with a backlog of four | 3.5 s | 8 and 4.8 s | 0 |
-| Twofold from 256 kB, with a backlog of two | 2.5 s | 4.4 and 5.5 s | 0 |
+| Twofold from 256 kB, with a backlog of two | 2.5 s | 4.4, 5.5 and 4.7 s | 0 |
 
 The slowest of the middle row were probably first writes to a disk that had been idle. Its throttle passes a burst, which looks like a fast disk, and the backlog had grown to match. The routine release took about 52 s, where its 240 MB of pieces and chunks need 48.
 
-What is left is about 25 fsyncs in a row, each of which waits for a portion or two.
+What is left is the fsyncs that a deploy makes in a row, each of which waits for a portion or two.
+
+A fast disk loses nothing that could be measured. Applying and committing 629 MB of random bytes took 1.7, 1.8, 1.9 and 2.0 s, and 1.7, 1.9, 1.9 and 1.9 s unpaced, in turn.
 
 | Option | Verdict |
 |---|---|

@@ -2,6 +2,7 @@ package lend
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -77,6 +78,8 @@ type site struct {
 	frozen []atomic.Bool
 	asked  []atomic.Int32
 	log    strings.Builder
+	// seconds, if set, replaces each errand's estimate.
+	seconds float64
 }
 
 func newSite(t *testing.T, u *upgrade, answerers ...answerer) *site {
@@ -108,7 +111,10 @@ func newSite(t *testing.T, u *upgrade, answerers ...answerer) *site {
 // apply does as a depot does. It returns how many units of the last pass were lent.
 func (s *site) apply(t *testing.T, encoded []byte) (lent int, err error) {
 	loan := s.pool.Loan(s.target.ID().Short(), s.terms)
-	loan.worth = func(*patch.Errand) bool { return true }
+	loan.worth = func(e *patch.Errand) bool {
+		e.Seconds = cmp.Or(s.seconds, e.Seconds)
+		return true
+	}
 	for again := true; again; again = err != nil && loan.Again() {
 		loan.Begin()
 		_, err = patch.Apply(t.Context(), bytes.NewReader(encoded), []*release.Manifest{s.base}, s, release.Discard, patch.ApplyOptions{Delegate: loan, TempDir: t.TempDir()})
@@ -184,6 +190,16 @@ func TestAMachineThatFailsCostsSeconds(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAControllerThatFallsIdleDoesNotWaitForASlowerMachine(t *testing.T) {
+	u := newUpgrade(t)
+	nettest.Test(t, func(t *testing.T) {
+		s := newSite(t, u, taking(time.Hour), taking(time.Hour))
+		s.seconds = 1000
+		time.AfterFunc(time.Minute, func() { s.pool.change(func() { s.pool.own.lanes-- }) })
+		s.mustApply(t, 0, time.Minute)
+	})
 }
 
 func TestTheUnitOfAMachineThatFreezesGoesToAnother(t *testing.T) {

@@ -109,6 +109,8 @@ func (l *Loan) Place(ctx context.Context, what *patch.Errand) (run func() error,
 	e := &errand{Errand: what, loan: l, job: urgency.Of(ctx)}
 	hurrying, stop := e.job.UntilHurried(ctx)
 	defer stop()
+	l.pool.change(func() { l.pool.waiting++ })
+	defer l.pool.change(func() { l.pool.waiting-- })
 	for hurried := hurrying.Done(); ; {
 		at, changed := e.findPlace()
 		if at != nil {
@@ -163,6 +165,20 @@ func (e *errand) findPlace() (*place, <-chan struct{}) {
 	return best, nil
 }
 
+// findIdle is findPlace for an errand that is not late. A controller with nothing else to do repeats it, since
+// it may be much the faster. So lending is never far slower than not lending.
+func (e *errand) findIdle() (*place, <-chan struct{}) {
+	p := e.loan.pool
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.own.lanes+p.urgent.lanes+p.waiting > 0 {
+		return nil, p.changed
+	}
+	p.own.add(load{e.Lanes, e.Memory}, 1)
+	e.here = true
+	return &place{load: &p.own, cores: 1}, nil
+}
+
 func (e *errand) suits(m *machine) bool {
 	terms := e.loan.terms
 	maySee := terms.Allow(m.offer.Labels, e.loan.target) && terms.Allow(m.offer.Labels, e.Bases...)
@@ -187,6 +203,7 @@ func (e *errand) run(ctx context.Context, first *place) error {
 	// late fires when the newest place has had its time, and changed when another is worth looking for again.
 	var late <-chan time.Time
 	var changed <-chan struct{}
+	young := time.After(p.timing.grace)
 	for next := first; ; {
 		if at := next; at != nil {
 			running = append(running, at)
@@ -205,11 +222,17 @@ func (e *errand) run(ctx context.Context, first *place) error {
 			running = slices.Delete(running, index, index+1)
 		case <-late:
 			late = nil
+		case <-young:
+			young = nil
 		case <-changed:
 		}
 		next, changed = nil, nil
-		if !e.here && !e.claimed() && (len(running) == 0 || late == nil) {
+		switch {
+		case e.here || e.claimed():
+		case len(running) == 0 || late == nil:
 			next, changed = e.findPlace()
+		case young == nil:
+			next, changed = e.findIdle()
 		}
 	}
 }

@@ -25,7 +25,7 @@ type Config struct {
 
 // timing is how long a pool bears with machines.
 type timing struct {
-	// silence ends a request, and grace is how far past its estimate an errand is begun elsewhere too.
+	// silence ends a request, and grace is how long an errand is left to one place in any case.
 	silence, grace time.Duration
 	// An offer is good for fresh. A machine is left alone for one of the others after it has failed, been outrun, or been wrong.
 	fresh, failed, outrun, wrong time.Duration
@@ -44,6 +44,8 @@ type Pool struct {
 	own, urgent load
 	// changed is closed when somewhere may have become free.
 	changed chan struct{}
+	// waiting counts the errands that have had no place yet.
+	waiting int
 }
 
 // A machine's fields are guarded by Pool.mu.
