@@ -86,9 +86,16 @@ func (d *decider) follows(state replica.Status) bool {
 
 // log puts a command itself in the log, where it waits for whoever comes to lead.
 func (d *decider) log(command []byte, done func(ledger.Result, error)) {
-	d.group.Propose(ledger.Tag, command, func(applied any, err error) {
+	entries := ledger.Entries(d.ledger, command)
+	for _, entry := range entries[:len(entries)-1] {
+		d.group.Propose(ledger.Tag, entry, nil)
+	}
+	d.group.Propose(ledger.Tag, entries[len(entries)-1], func(applied any, err error) {
 		result, _ := applied.(ledger.Result)
 		logFault(d.loop, result)
+		if result.Void {
+			err = replica.ErrUnavailable
+		}
 		if result.Referred == 0 {
 			done(result, err)
 			return

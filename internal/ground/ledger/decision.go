@@ -79,6 +79,8 @@ type Part struct {
 	Data     []byte       `cbor:"4,keyasint"`
 	// Packed is set if the decision is an S2 block. A release to all writes nearly the same for every site.
 	Packed bool `cbor:"5,keyasint,omitempty"`
+	// Long is set if it is a piece of a command, and not of a decision.
+	Long bool `cbor:"6,keyasint,omitempty"`
 }
 
 // Undecided is a command that waits for the leader.
@@ -136,42 +138,20 @@ func (l *Ledger) takeBack(d *decision) {
 	}
 }
 
-func (d *decision) entries(mayPack bool) (entries [][]byte) {
+func (d *decision) entries(mayPack bool) [][]byte {
 	data := wire.Encode(d)
 	packed := mayPack && len(data) > leastPacked
 	if packed {
 		data = s2.Encode(nil, data)
 	}
-	name, parts := digest.Of(data).Short(), slices.Collect(slices.Chunk(data, partBytes))
-	for index, part := range parts {
-		entries = append(entries, Command{Part: &Part{Decision: name, Index: index, Last: index == len(parts)-1, Data: part, Packed: packed}}.Encode())
-	}
-	return entries
+	return inParts(data, Part{Packed: packed})
 }
 
 // takePart stores a decision's writes once its last part has come.
 func (l *Ledger) takePart(tx replica.Tx, part Part) Result {
-	own := partPrefix + part.Decision.String() + "/"
-	if !part.Last {
-		tx.Set(fmt.Sprintf("%s%08x", own, part.Index), part.Data)
-		return Result{}
-	}
-	// Other decisions' parts were left by leaders that have died.
-	var data []byte
-	var keys []string
-	tx.Scan(partPrefix, func(key string, value []byte) bool {
-		keys = append(keys, key)
-		if strings.HasPrefix(key, own) {
-			data = append(data, value...)
-		}
-		return true
-	})
-	for _, key := range keys {
-		tx.Delete(key)
-	}
-	data = append(data, part.Data...)
-	if digest.Of(data).Short() != part.Decision { // the log has missed a part
-		return Result{Void: true}
+	data := gather(tx, partPrefix, part)
+	if data == nil {
+		return Result{Void: part.Last}
 	}
 	if part.Packed {
 		var err error

@@ -45,6 +45,9 @@ func (c Command) Needs() Need {
 	if c.Level() >= level.Fourth {
 		return Need{fifthFormat, "raising the ground's level"}
 	}
+	if c.Part != nil && (c.Part.Long || c.Part.Packed) {
+		return Need{fifthFormat, "a wide fleet"}
+	}
 	if c.SendingAhead != nil {
 		return Need{fifthFormat, "sending a build ahead"}
 	}

@@ -139,6 +139,12 @@ func (l *Ledger) Apply(tx replica.Tx, index uint64, data []byte) any {
 		// Skipping it would leave this replica silently different from the others.
 		panic(fmt.Sprintf("the ground's log holds a command of format %d, and this version reads up to %d", command.Format, topFormat))
 	}
+	if part := command.Part; part != nil && part.Long {
+		if whole := gather(tx, longPrefix, *part); whole != nil {
+			return l.Apply(tx, index, whole)
+		}
+		return Result{Void: part.Last}
+	}
 	l.written = false
 	defer func() {
 		if l.written {

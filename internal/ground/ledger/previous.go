@@ -130,3 +130,6 @@ func mostPairs(ground level.Level) (most int, raise string) {
 
 // packsDecisions reports whether every replica reads Part.Packed.
 func packsDecisions(format Format) bool { return format >= fifthFormat }
+
+// readsLongCommands reports whether every replica reads Part.Long.
+func readsLongCommands(format Format) bool { return format >= fifthFormat }
