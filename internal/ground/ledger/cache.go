@@ -13,28 +13,49 @@ import (
 // cache is one kind of record that is held in memory too.
 type cache struct {
 	prefix string
-	// take replaces the copy of the record whose key ends with name. data is nil if there is none.
-	take func(name string, data []byte)
+	// read decodes the record whose key ends with name, and may run beside other reads. take then replaces
+	// the copy in memory. data is nil if there is no record.
+	read func(name string, data []byte) (take func())
+}
+
+// few is the read of a kind that has few records, which leaves all to its take.
+func few(take func(name string, data []byte)) func(string, []byte) func() {
+	return func(name string, data []byte) func() { return func() { take(name, data) } }
+}
+
+// many is the read of a kind that one command may write thousands of.
+func many[T any](take func(name string, next *T)) func(string, []byte) func() {
+	return func(name string, data []byte) func() {
+		next := readAny[T](data)
+		return func() { take(name, next) }
+	}
+}
+
+func readAny[T any](data []byte) *T {
+	if data == nil {
+		return nil
+	}
+	return new(read[T](data))
 }
 
 // caches lists each kind after those that it refers to. stale says which pages must be read again.
 func (l *Ledger) caches(stale func(key string) bool) []cache {
 	return []cache{
-		{metaKey, func(string, []byte) { l.meta, _ = get[meta](l.state, metaKey) }},
-		{fleetKey, l.takeFleet},
-		{signOnKey, func(string, []byte) { l.loadSignOn() }},
-		{appPrefix, func(name string, data []byte) {
-			replace(l.apps, name, data, func(next, last *App) { next.clusters = orEmpty(last.clusters) })
-		}},
-		{sitePrefix, func(name string, data []byte) {
-			replace(l.sites, name, data, func(next, last *Site) { next.pairs, next.frozen = orEmpty(last.pairs), last.frozen })
-		}},
-		{calendarPrefix, l.takeCalendar},
-		{pairPrefix, func(name string, data []byte) { l.takePair(name, data, stale) }},
-		{tokenPrefix, func(name string, data []byte) { replace(l.tokens, name, data, func(_, _ *Token) {}) }},
-		{claimPrefix, l.takeClaims},
-		{sessionPrefix, l.takeSession},
-		{alertPrefix, l.takeAlert},
+		{metaKey, few(func(string, []byte) { l.meta, _ = get[meta](l.state, metaKey) })},
+		{fleetKey, few(l.takeFleet)},
+		{signOnKey, few(func(string, []byte) { l.loadSignOn() })},
+		{appPrefix, many(func(name string, app *App) {
+			replace(l.apps, name, app, func(next, last *App) { next.clusters = orEmpty(last.clusters) })
+		})},
+		{sitePrefix, many(func(name string, site *Site) {
+			replace(l.sites, name, site, func(next, last *Site) { next.pairs, next.frozen = orEmpty(last.pairs), last.frozen })
+		})},
+		{calendarPrefix, few(l.takeCalendar)},
+		{pairPrefix, many(func(name string, pair *Pair) { l.takePair(name, pair, stale) })},
+		{tokenPrefix, many(func(name string, token *Token) { replace(l.tokens, name, token, func(_, _ *Token) {}) })},
+		{claimPrefix, few(l.takeClaims)},
+		{sessionPrefix, few(l.takeSession)},
+		{alertPrefix, few(l.takeAlert)},
 	}
 }
 
@@ -50,14 +71,14 @@ func (l *Ledger) Load(state disk.Reader) {
 // load leaves out the kinds of record whose prefixes skipped picks.
 func (l *Ledger) load(state disk.Reader, skipped func(prefix string) bool) {
 	*l = Ledger{
-		state: state, changed: l.changed, Refer: l.Refer, deciding: l.deciding, lossy: l.lossy, memo: newMemo(),
+		state: state, changed: l.changed, Refer: l.Refer, Each: l.Each, deciding: l.deciding, lossy: l.lossy, memo: newMemo(),
 		apps: map[string]*App{}, sites: map[string]*Site{}, tokens: map[string]*Token{}, claims: map[string][]claim{},
 		sessions: map[digest.Sum]*Session{}, alerts: map[string]*api.Alert{},
 	}
 	for _, c := range l.caches(func(string) bool { return true }) {
 		if !skipped(c.prefix) {
 			state.Scan(c.prefix, func(key string, data []byte) bool {
-				c.take(key[len(c.prefix):], data)
+				c.read(key[len(c.prefix):], data)()
 				return true
 			})
 		}
@@ -71,29 +92,48 @@ func (l *Ledger) reload(keys []string) {
 	}
 	for _, c := range l.caches(func(key string) bool { return among(keys, key) }) {
 		first, _ := slices.BinarySearch(keys, c.prefix)
-		for _, key := range keys[first:] {
-			name, ok := strings.CutPrefix(key, c.prefix)
-			if !ok {
-				break
-			}
-			data, _ := l.state.Get(key)
-			c.take(name, data)
+		end := first
+		for end < len(keys) && strings.HasPrefix(keys[end], c.prefix) {
+			end++
+		}
+		for some := range slices.Chunk(keys[first:end], readTogether) {
+			c.reload(l, some)
 		}
 	}
 }
 
+// readTogether bounds the records that are in memory twice.
+const readTogether = 1024
+
+func (c cache) reload(l *Ledger, keys []string) {
+	data, takes := make([][]byte, len(keys)), make([]func(), len(keys))
+	for i, key := range keys {
+		data[i], _ = l.state.Get(key)
+	}
+	read := func(i int) { takes[i] = c.read(keys[i][len(c.prefix):], data[i]) }
+	if l.Each != nil {
+		l.Each(len(keys), read)
+	} else {
+		for i := range keys {
+			read(i)
+		}
+	}
+	for _, take := range takes {
+		take()
+	}
+}
+
 // replace keeps a record's address, since others point to it. carry copies what is not stored.
-func replace[T any](records map[string]*T, name string, data []byte, carry func(next, last *T)) {
-	if data == nil {
+func replace[T any](records map[string]*T, name string, next *T, carry func(next, last *T)) {
+	if next == nil {
 		delete(records, name)
 		return
 	}
 	if records[name] == nil {
 		records[name] = new(T)
 	}
-	next := read[T](data)
-	carry(&next, records[name])
-	*records[name] = next
+	carry(next, records[name])
+	*records[name] = *next
 }
 
 func orEmpty[T any](index map[string]T) map[string]T {
@@ -103,10 +143,10 @@ func orEmpty[T any](index map[string]T) map[string]T {
 	return index
 }
 
-func (l *Ledger) takePair(name string, data []byte, stale func(key string) bool) {
+func (l *Ledger) takePair(name string, stored *Pair, stale func(key string) bool) {
 	cluster, app, _ := strings.Cut(name, "/")
 	if site := l.sites[cluster]; site != nil {
-		replace(site.pairs, app, data, func(next, last *Pair) {
+		replace(site.pairs, app, stored, func(next, last *Pair) {
 			l.loadPages(next, last, stale)
 			next.rewrites = last.rewrites
 			if last.purges.below <= next.Steps[0].Generation {

@@ -139,7 +139,12 @@ func (l *Ledger) takeBack(d *decision) {
 }
 
 func (d *decision) entries(mayPack bool) [][]byte {
-	data := wire.Encode(d)
+	const eachEntry = 64 // bytes, beside a write's key and value
+	size := eachEntry * (len(d.Writes) + len(d.Changes) + len(d.Rewritten))
+	for _, w := range d.Writes {
+		size += len(w.Key) + len(w.Value)
+	}
+	data := wire.EncodeLarge(d, size)
 	packed := mayPack && len(data) > leastPacked
 	if packed {
 		data = s2.Encode(nil, data)

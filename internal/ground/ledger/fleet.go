@@ -34,6 +34,8 @@ type Fleet struct {
 	clusters, relaysAndGround map[string]spec.Cluster
 	names                     map[contact.Node]string
 	levels                    map[string]level.Level
+	// byName has the clusters in that order.
+	byName []*spec.Cluster
 }
 
 // Remarks are what the next proposer needs to know of a fleet.
@@ -78,9 +80,11 @@ type Awaited struct {
 
 func (f Fleet) indexed() *Fleet {
 	f.clusters, f.names = map[string]spec.Cluster{}, map[contact.Node]string{}
-	for _, cluster := range f.Spec.Clusters {
-		f.clusters[cluster.Name] = cluster
+	f.byName = make([]*spec.Cluster, len(f.Spec.Clusters))
+	for i, cluster := range f.Spec.Clusters {
+		f.clusters[cluster.Name], f.byName[i] = cluster, &f.Spec.Clusters[i]
 	}
+	slices.SortFunc(f.byName, func(a, b *spec.Cluster) int { return strings.Compare(a.Name, b.Name) })
 	for _, site := range f.Spec.Sites() {
 		f.names[site.Node] = site.Name
 	}
@@ -150,15 +154,18 @@ func (f *Fleet) SelectFor(app string, targets api.Targets) ([]string, *api.Error
 }
 
 func (f *Fleet) pick(targets api.Targets, withRelaysAndGround bool) ([]string, *api.Error) {
-	names := targets.Clusters
-	if len(names) == 0 {
-		names = slices.Collect(maps.Keys(f.clusters))
+	var picked []string
+	if len(targets.Clusters) == 0 {
+		for _, cluster := range f.byName {
+			if spec.Selects(targets.Labels, cluster.Labels) {
+				picked = append(picked, cluster.Name)
+			}
+		}
 	}
 	if withRelaysAndGround && targets.IsZero() {
-		names = slices.AppendSeq(names, maps.Keys(f.relaysAndGround))
+		picked = slices.AppendSeq(picked, maps.Keys(f.relaysAndGround))
 	}
-	var picked []string
-	for _, name := range names {
+	for _, name := range targets.Clusters {
 		name = strings.TrimSpace(name)
 		cluster, ok := f.Cluster(name)
 		if !ok || !withRelaysAndGround && f.IsRelayOrGround(name) {

@@ -72,6 +72,8 @@ type meta struct {
 type Ledger struct {
 	// Refer must be set before the log is applied.
 	Refer Referee
+	// Each, if set, is the loop's.
+	Each func(count int, work func(int))
 
 	state   disk.Reader
 	changed func(Change)

@@ -5,6 +5,7 @@ import (
 	"iter"
 	"runtime"
 	"runtime/debug"
+	"slices"
 
 	"lodestar/internal/platform/disk"
 	"lodestar/internal/platform/replica"
@@ -67,7 +68,9 @@ type write struct {
 }
 
 func writesOf(overlay *disk.Overlay) (writes []write) {
-	for _, change := range overlay.Drain() {
+	changes := overlay.Drain()
+	writes = slices.Grow(writes, len(changes))
+	for _, change := range changes {
 		writes = append(writes, write{Key: change.Key, Value: change.Value, Delete: change.Delete})
 	}
 	return writes

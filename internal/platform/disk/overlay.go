@@ -1,7 +1,6 @@
 package disk
 
 import (
-	"maps"
 	"slices"
 	"strings"
 
@@ -10,9 +9,11 @@ import (
 
 // Overlay holds changes in memory, and reads as if they had been made to Base.
 type Overlay struct {
-	Base    Reader
-	changed map[string]Change
-	// sorted has the keys of changed, once there are more than mostUnsorted.
+	Base Reader
+	// changes has the last of each key, and places its index there.
+	changes []Change
+	places  map[string]int
+	// sorted has their keys, once a scan has met more than mostUnsorted.
 	sorted *btree.BTreeG[string]
 }
 
@@ -25,30 +26,37 @@ func (o *Overlay) Set(key string, value []byte) { o.add(Change{Key: key, Value: 
 func (o *Overlay) Delete(key string) { o.add(Change{Key: key, Delete: true}) }
 
 func (o *Overlay) add(change Change) {
-	if o.changed == nil {
-		o.changed = map[string]Change{}
+	if at, known := o.places[change.Key]; known {
+		o.changes[at] = change
+		return
 	}
-	o.changed[change.Key] = change
+	if o.places == nil {
+		o.places = map[string]int{}
+	}
+	o.places[change.Key], o.changes = len(o.changes), append(o.changes, change)
 	if o.sorted != nil {
 		o.sorted.ReplaceOrInsert(change.Key)
-	} else if len(o.changed) > mostUnsorted {
-		o.sorted = btree.NewOrderedG[string](16)
-		for key := range o.changed {
-			o.sorted.ReplaceOrInsert(key)
-		}
 	}
 }
 
 // Drain returns the last change of each key, in order of key, and forgets them.
 func (o *Overlay) Drain() []Change {
-	changes := slices.SortedFunc(maps.Values(o.changed), func(a, b Change) int { return strings.Compare(a.Key, b.Key) })
-	o.changed, o.sorted = nil, nil
+	changes := o.changes
+	slices.SortFunc(changes, func(a, b Change) int { return strings.Compare(a.Key, b.Key) })
+	o.changes, o.places, o.sorted = nil, nil, nil
 	return changes
+}
+
+func (o *Overlay) changed(key string) (Change, bool) {
+	if at, known := o.places[key]; known {
+		return o.changes[at], true
+	}
+	return Change{}, false
 }
 
 // Get implements Reader.
 func (o *Overlay) Get(key string) ([]byte, bool) {
-	if c, ok := o.changed[key]; ok {
+	if c, ok := o.changed(key); ok {
 		return c.Value, !c.Delete
 	}
 	return o.Base.Get(key)
@@ -63,7 +71,7 @@ func (o *Overlay) Scan(prefix string, visit func(key string, value []byte) bool)
 func (o *Overlay) ScanFrom(prefix, start string, visit func(key string, value []byte) bool) {
 	fresh, more := o.changedFrom(prefix, start), true
 	offer := func(key string, value []byte) {
-		c, changed := o.changed[key]
+		c, changed := o.changed(key)
 		if changed {
 			value = c.Value
 		}
@@ -85,6 +93,12 @@ func (o *Overlay) ScanFrom(prefix, start string, visit func(key string, value []
 
 // changedFrom lists the changed keys that a scan covers, in order.
 func (o *Overlay) changedFrom(prefix, start string) (keys []string) {
+	if o.sorted == nil && len(o.changes) > mostUnsorted {
+		o.sorted = btree.NewOrderedG[string](16)
+		for _, change := range o.changes {
+			o.sorted.ReplaceOrInsert(change.Key)
+		}
+	}
 	if o.sorted != nil {
 		o.sorted.AscendGreaterOrEqual(max(prefix, start), func(key string) bool {
 			covered := strings.HasPrefix(key, prefix)
@@ -95,7 +109,7 @@ func (o *Overlay) changedFrom(prefix, start string) (keys []string) {
 		})
 		return keys
 	}
-	for key := range o.changed {
+	for key := range o.places {
 		if strings.HasPrefix(key, prefix) && key >= start {
 			keys = append(keys, key)
 		}

@@ -3,6 +3,7 @@
 package wire
 
 import (
+	"bytes"
 	"fmt"
 	"math"
 
@@ -11,10 +12,10 @@ import (
 
 var encoder, decoder, ownDecoder = modes()
 
-func modes() (_ cbor.EncMode, bounded, unbounded cbor.DecMode) {
+func modes() (_ cbor.UserBufferEncMode, bounded, unbounded cbor.DecMode) {
 	options := cbor.CoreDetEncOptions()
 	options.Time = cbor.TimeUnixDynamic
-	enc, err := options.EncMode()
+	enc, err := options.UserBufferEncMode()
 	if err != nil {
 		panic(err)
 	}
@@ -38,6 +39,15 @@ func Encode(value any) []byte {
 		panic(fmt.Sprintf("wire: encoding %T: %v", value, err))
 	}
 	return data
+}
+
+// EncodeLarge is Encode for a value of about some size, which it does not copy again and again as it grows.
+func EncodeLarge(value any, size int) []byte {
+	buffer := bytes.NewBuffer(make([]byte, 0, size))
+	if err := encoder.MarshalToBuffer(value, buffer); err != nil {
+		panic(fmt.Sprintf("wire: encoding %T: %v", value, err))
+	}
+	return buffer.Bytes()
 }
 
 // Decode reads untrusted bytes. It ignores fields that T lacks, so that nodes
