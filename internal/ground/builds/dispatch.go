@@ -118,7 +118,8 @@ func (q *Queue[W]) dispatch() {
 		if b.likeness == likening || b.class == spare && blocked {
 			continue
 		}
-		maker := q.place(b.Build, b.class, b.best.Make).maker
+		team := q.place(b.Build, b.class, b.best)
+		maker := team.maker
 		if maker == nil && !blocked && b.class != spare && q.abandonUnwanted(nil) {
 			return // It has asked for another dispatch, which starts from the head of the queue.
 		}
@@ -133,7 +134,9 @@ func (q *Queue[W]) dispatch() {
 		if choice := q.choose(b.Build, q.crowd(delayed, pressed(), b.class)); choice.unlikened {
 			q.liken(b.Build)
 		} else {
-			team := q.place(b.Build, b.class, min(choice.Make, b.best.Make))
+			if better := q.place(b.Build, b.class, depot.Estimate{Bytes: choice.Bytes, Make: min(choice.Make, b.best.Make)}); better.maker != nil {
+				team = better
+			}
 			q.use(choice.Processor, b.delayed(), pressed())
 			if b.class != spare {
 				q.abandonUnwanted(team.maker)

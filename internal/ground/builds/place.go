@@ -18,7 +18,7 @@ const (
 	probation = 8
 	// Once the builders have ample times the replicas' cores, the replicas need theirs for uploads, samples and sending releases on.
 	ample = 2
-	// supplyRate is about the bytes a second at which a builder is sent a release, by the wall clock.
+	// supplyRate is about the bytes a second at which one of the ground's computers sends to another, by the wall clock.
 	supplyRate = 100e6
 	// mostSent bounds what is remembered of a builder's releases.
 	mostSent = 2048
@@ -30,13 +30,15 @@ type crew struct{ maker, checker, replica *computer }
 func alone(replica *computer) crew { return crew{replica, replica, replica} }
 
 // place finds the crew for a build. It has no maker if the build must wait.
-func (q *Queue[W]) place(b *Build[W], class message.Priority, takes time.Duration) crew {
+func (q *Queue[W]) place(b *Build[W], class message.Priority, estimate depot.Estimate) crew {
+	takes := estimate.Make
 	self, brief := q.replicas[q.Index], takes <= loop.Wall(q.Loop, briefBuild)
 	free := func(c *computer) bool {
 		return c.up() && c.takes(class, brief) && !slices.ContainsFunc(b.attempts, func(a *attempt[W]) bool { return a.maker == c })
 	}
-	// A brief build would take longer to hand out.
-	if b.reach == leaderOnly || brief && free(self) {
+	// A brief build would take longer to hand out. So would a large and quick one to bring back, since nothing leaves until the leader has it.
+	bulky := self.load == 0 && sending(q.Loop, estimate.Bytes) > takes/4
+	if b.reach == leaderOnly || (brief || bulky) && free(self) {
 		if !free(self) {
 			return crew{}
 		}
@@ -58,7 +60,7 @@ func (q *Queue[W]) place(b *Build[W], class message.Priority, takes time.Duratio
 		if !b.Order.Base.IsZero() && !slices.Contains(c.sent, b.Order.Base.Short()) {
 			lacked += b.Work.Size
 		}
-		return float64(loop.Wall(q.Loop, time.Duration(float64(lacked)/supplyRate*float64(time.Second)))) / float64(max(takes, 1))
+		return float64(sending(q.Loop, lacked)) / float64(max(takes, 1))
 	}
 	dearness := func(c *computer) float64 { return q.crowding(c) * (1 + supplying(c)) }
 	builder := cmp.Or(resumer, least(q.builders, free, dearness))
@@ -79,6 +81,11 @@ func (q *Queue[W]) place(b *Build[W], class message.Priority, takes time.Duratio
 		team.checker = team.replica
 	}
 	return team
+}
+
+// sending is how long some bytes take from one of the ground's computers to another.
+func sending(l loop.Loop, bytes int64) time.Duration {
+	return loop.Wall(l, time.Duration(float64(bytes)/supplyRate*float64(time.Second)))
 }
 
 // least is the first of the fit computers that scores lowest, or nil.

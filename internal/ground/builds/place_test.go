@@ -131,11 +131,11 @@ func TestABuildGoesBackToTheComputerThatBeganIt(t *testing.T) {
 	}
 }
 
-func TestAQuickInstallIsNotSentToABuilder(t *testing.T) {
+func TestALargeAndQuickInstallIsMadeOnTheLeader(t *testing.T) {
 	g := newGround(t, 0, 12*time.Hour, gigabit)
 	g.addManyBuilders(6)
 	g.order(0, "app", depot.Order{Target: digest.Sum{1}}, depot.Work{Changed: 1e9, Guess: 1e9, Size: 1e9, Makeup: makeup.Parts{makeup.Archives: {Changed: 1, Guess: 1}}.Shares()}, message.Routine)
-	if g.finish(t, 1); g.ran[0].Builder != "" {
+	if g.finish(t, 1); g.ran[0].on != "ground/0" {
 		t.Errorf("it ran %+v", g.ran)
 	}
 }

@@ -82,10 +82,9 @@ func (g *Ground) build(ctx context.Context, order depot.Order, needed []digest.S
 	built.Hurried = order.Effort != depot.Best && slices.ContainsFunc(draft.largest, func(c patch.Cost) bool { return !c.Incompressible() })
 	if order.KeyFor != nil {
 		built.Key = order.KeyFor(draft.tree().PatchID())
-		if draft, err = g.patches.encrypted(draft, built.Key); err != nil {
+		if err := draft.encrypt(built.Key); err != nil {
 			return depot.Built{}, err
 		}
-		defer draft.Discard()
 	}
 	built.ID = draft.tree().PatchID()
 	for _, base := range job.bases {

@@ -14,8 +14,11 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"lodestar/internal/content/digest"
 	"lodestar/internal/content/patch"
+	"lodestar/internal/platform/cores"
 	"lodestar/internal/platform/disk/files"
 	"lodestar/internal/protocol/message"
 )
@@ -197,8 +200,9 @@ func (p *patches) serve(w http.ResponseWriter, r *http.Request, id digest.Sum) {
 
 // patchDraft hashes a patch's pieces as it is written.
 type patchDraft struct {
-	file   files.Draft
-	size   int64
+	file files.Draft
+	size int64
+	// piece is of the last one, which hashes lacks. It is nil once they are whole.
 	piece  hash.Hash
 	hashes []byte
 	// largest are the files that cost the most.
@@ -212,30 +216,31 @@ func (p *patches) newDraft() (*patchDraft, error) {
 	return &patchDraft{file: file, piece: sha256.New()}, err
 }
 
-// encrypted copies a draft, and checks that it read the bytes that the key is for.
-func (p *patches) encrypted(plain *patchDraft, key message.PatchKey) (*patchDraft, error) {
-	draft, err := p.newDraft()
-	if err != nil {
-		return nil, err
+// encrypt works in place, on all cores, and checks that it read the bytes that the key is for. Nothing more may be written.
+func (d *patchDraft) encrypt(key message.PatchKey) error {
+	hashes, count, workers := d.allHashes(), message.PieceCount(d.size), cores.Count()
+	var group errgroup.Group
+	for first := range min(workers, count) {
+		group.Go(func() error {
+			buf := make([]byte, message.PieceSize)
+			for index := first; index < count; index += workers {
+				data, at, sum := buf[:message.PieceLen(d.size, index)], int64(index)*message.PieceSize, hashes[index*sha256.Size:]
+				if _, err := d.file.ReadAt(data, at); err != nil {
+					return err
+				} else if message.PieceHash(data) != digest.Sum(sum) {
+					return errors.New("the patch was damaged on disk after it was checked")
+				}
+				key.Stream(index).XORKeyStream(data, data)
+				*(*digest.Sum)(sum) = message.PieceHash(data)
+				if _, err := d.file.WriteAt(data, at); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
 	}
-	hashes, buf := plain.allHashes(), make([]byte, message.PieceSize)
-	for index := 0; index < message.PieceCount(plain.size) && err == nil; index++ {
-		data := buf[:message.PieceLen(plain.size, index)]
-		if _, err = plain.file.ReadAt(data, int64(index)*message.PieceSize); err != nil {
-			break
-		}
-		if message.PieceHash(data) != digest.Sum(hashes[index*sha256.Size:]) {
-			err = errors.New("the patch was damaged on disk after it was checked")
-			break
-		}
-		key.Stream(index).XORKeyStream(data, data)
-		_, err = draft.Write(data)
-	}
-	if err != nil {
-		draft.Discard()
-		return nil, err
-	}
-	return draft, nil
+	d.hashes, d.piece = hashes, nil
+	return group.Wait()
 }
 
 func (d *patchDraft) Write(data []byte) (int, error) {
@@ -256,7 +261,12 @@ func (d *patchDraft) Write(data []byte) (int, error) {
 
 func (d *patchDraft) Discard() { d.file.Discard() }
 
-func (d *patchDraft) allHashes() []byte { return d.piece.Sum(bytes.Clone(d.hashes)) }
+func (d *patchDraft) allHashes() []byte {
+	if d.piece == nil {
+		return bytes.Clone(d.hashes)
+	}
+	return d.piece.Sum(bytes.Clone(d.hashes))
+}
 
 func (d *patchDraft) tree() *pieceTree { return newPieceTree(d.size, d.allHashes()) }
 

@@ -25,7 +25,7 @@ func (u Unit) suitsFloats(o Options) bool {
 	arena := u.arena()
 	defer arena.Free()
 	// With these costs, a segment must be all but exact.
-	search := match.Options{Stride: 2 * randomStride, Tries: 2, Leap: 16, Prices: match.Prices{Literal: 4, Miss: 200, MissAgain: 200, Switch: 128}, Hints: o.Hints}
+	search := match.Options{Stride: 2 * randomStride, Tries: 2, Leap: 16, Random: true, Prices: match.Prices{Literal: 4, Miss: 200, MissAgain: 200, Switch: 128}, Hints: o.Hints}
 	same := 0
 	for _, s := range match.NewFinder(arena, u.Data, targetAt, search).Find([]match.Range{{Start: targetAt, End: len(u.Data)}}) {
 		same += s.Len
