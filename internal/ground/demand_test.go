@@ -31,9 +31,14 @@ func TestASiteGetsAPatchFormatThatWhateverItMayRunReads(t *testing.T) {
 		{version.Third, version.Second, false},
 		{version.Third, version.Third, true},
 	} {
-		if got := patchFormat(c.reported, c.encrypted); got != c.want {
+		if got := patchFormat(c.reported, c.encrypted, level.Third); got != c.want {
 			t.Errorf("%+v: got %d", c, got)
 		}
+	}
+	// Below level 4 a site may go back to release 3.1, whatever it reads now.
+	held, raised := patchFormat(version.Fourth, true, level.Third), patchFormat(version.Fourth, true, level.Fourth)
+	if upgrade := patchFormat(version.Fourth, false, level.Fourth); held != version.Third || raised != version.Fourth || upgrade != version.Second {
+		t.Errorf("it gets %d at level 3, %d at level 4, and its upgrade in %d", held, raised, upgrade)
 	}
 }
 

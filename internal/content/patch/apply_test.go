@@ -39,8 +39,8 @@ var update = flag.Bool("update", false, "rewrite the stored patch of the newest 
 // A patch already on its way must apply after an upgrade, and on every architecture.
 // If this fails, the format has changed, and needs a new Version.
 func TestStoredPatchesStillApply(t *testing.T) {
-	// Format 3 shares the releases of 2. This is its swift coder, and package delta stores the rest.
-	const swiftPatch = "testdata/format3/patch"
+	// Formats 3 and 4 share the releases of 2. This is their swift coder, and package delta stores the rest.
+	const swiftPatch = "testdata/format4/patch"
 	if *update {
 		var s store
 		old, err1 := release.Read(t.Context(), "testdata/format2/old.tar.gz", &s)

@@ -25,13 +25,19 @@ import (
 const swiftPlain, swiftExecutables = 1, 2
 
 const (
-	// mostSwift bounds a swift delta's sources and targets together.
-	mostSwift = 512 << 20
 	// leastSegment bounds the segments, by their mean length.
 	leastSegment = 16
 	// A segment of settledLength moves the offset from which later ones count, and a shorter one is a detour.
 	settledLength = 256
 )
+
+// mostSwift bounds a swift delta's sources and targets together.
+func mostSwift(v version.Number) int {
+	if v < version.Fourth {
+		return 512 << 20
+	}
+	return match.MostGreedy
+}
 
 func isSwift(delta []byte) bool {
 	return len(delta) >= 2 && (delta[1] == swiftPlain || delta[1] == swiftExecutables)
@@ -42,7 +48,7 @@ func mostRoom(size int) int { return min(4*size+1<<10, math.MaxInt32) }
 
 // swift reports whether Encode uses the swift coder on a unit, unless it is floats.
 func (o Options) swift(v version.Number, size int) bool {
-	return o.Rough && v >= version.Third && size <= mostSwift
+	return o.Rough && v >= version.Third && size <= mostSwift(v)
 }
 
 // swift is the work on one swift delta, at either end.

@@ -12,7 +12,7 @@ import (
 func decodeSwift(ctx context.Context, u Unit, delta []byte) error {
 	s, executables := newSwift(ctx, u), delta[1] == swiftExecutables
 	defer s.memory.Free()
-	if len(u.Data) > mostSwift {
+	if len(u.Data) > mostSwift(u.Version) {
 		return ErrMalformed
 	}
 	targetAt := u.targetAt()
@@ -119,8 +119,8 @@ func (s *swift) merge(in *streams) bool {
 	// nextSkip is past the end once there are no more edits, or their stream is damaged.
 	nextSkip := func() int {
 		skip, size := binary.Uvarint(skips)
-		if size <= 0 || len(edits) == 0 || skip > mostSwift {
-			return mostSwift
+		if size <= 0 || len(edits) == 0 || skip > match.MostGreedy {
+			return match.MostGreedy
 		}
 		skips = skips[size:]
 		return int(skip)

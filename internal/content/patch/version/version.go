@@ -14,6 +14,8 @@ const (
 	Second
 	// Third adds the swift coder, and derives the tables that describe a program's code.
 	Third
+	// Fourth lets the swift coder take units of twice the size.
+	Fourth
 
-	Newest = Third
+	Newest = Fourth
 )
