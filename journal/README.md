@@ -72,7 +72,10 @@ To learn the design, begin with [custody](custody-by-state.md), [scheduling](sch
 - [Choosing what to send for a release](choosing-a-patch.md)
 - [How hard to try, and how large it will be](effort-and-guesses.md)
 - [Choosing an effort](choosing-an-effort.md)
+- [True prices of an effort](true-prices.md)
 - [Building on every computer](builders.md)
+- [Builders add up](builders-add-up.md)
+- [One large program on every core](large-programs.md)
 - [A coder for links that would otherwise idle](swift-coder.md)
 - [A stronger coder for format 2](strong-coder.md)
 - [Deriving a program's tables from its code](derived-tables.md)

@@ -40,4 +40,4 @@ While too many keepers are older, no other app can be recorded. At first the lea
 
 Sites of one and three controllers were installed with 2.0, 3.0 and 3.1, upgraded and raised. Then some of their nodes, or all with the relay, were reinstalled from that package. No older program named an app in its log, and the volume kept its data. On open links the apps were back in 4 to 93 seconds of wall time, at speed 20, on a busy machine.
 
-One set-up is slow afterwards, in four runs of four: a failed upgrade, and three controllers and a machine reinstalled beside a keeper that survives. The ground sends the good program raw, and then keeps its four cores busy with another patch, most likely that program's at the best effort. The next deploy had not arrived after 130 s. From this release's package it arrived at once. The cause was not traced further.
+One set-up is slow afterwards, in four runs of four: a failed upgrade, and three controllers and a machine reinstalled beside a keeper that survives. The ground sends the good program raw, and then keeps its four cores busy with another patch, most likely that program's at the best effort. The next deploy had not arrived after 130 s. From this release's package it arrived at once. The cause was not traced further. The queue has since come to stop a better patch as soon as nothing waits for it, and any unwanted build once its computer is needed. This set-up has not been run again.

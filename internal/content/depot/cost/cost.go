@@ -62,16 +62,16 @@ var unlimited = math.Inf(1)
 
 var (
 	upgrades = [...]tariff{
-		depot.Best:  {price{.42, 19}, price{.13, 14}, unlimited, 1, 1, 0},
-		depot.Quick: {price{.41, 19}, price{.13, 14}, 5, 1.03, 2, 0},
+		depot.Best:  {price{.34, 18}, price{.12, 13.3}, unlimited, 1, 1, 0},
+		depot.Quick: {price{.33, 18}, price{.12, 13.3}, 5, 1.03, 2, 0},
 		depot.Fast:  {price{.24, 20}, price{.10, 11}, 1.5, 1.45, 2.3, 0},
 		depot.Rough: {price{.065, 1}, price{.028, .15}, 4, 3.3, 2.9, 0},
 		depot.Raw:   {price{.013, .4}, price{.004, 0}, 4, 4.1, 3.3, .07},
 	}
 	installs = [...]tariff{
-		depot.Best:  {price{.1, 30}, price{.02, 18}, unlimited, 1, 1, 0},
-		depot.Quick: {price{.1, 30}, price{.02, 18}, 5, 1.03, 1.75, 0},
-		depot.Fast:  {price{.035, 30}, price{.01, 18}, .25, 1.03, 2, 0},
+		depot.Best:  {price{.1, 27.5}, price{.02, 16.5}, unlimited, 1, 1, 0},
+		depot.Quick: {price{.1, 27.5}, price{.02, 16.5}, 5, 1.03, 1.75, 0},
+		depot.Fast:  {price{.035, 27.5}, price{.01, 16.5}, .25, 1.03, 2, 0},
 		depot.Rough: {price{.04, 0}, price{.01, 0}, 0, 0, 1.75, 0},
 		depot.Raw:   {price{.015, 0}, price{.004, 0}, 0, 0, 2.15, 0},
 	}
@@ -228,7 +228,7 @@ func Weights(order depot.Order, work depot.Work) Cost {
 	case order.Plain || len(order.Repair) > 0 || order.Effort == depot.Raw && !swift:
 		return passing.cost(changed, 0, max(guess, 0.78*changed))
 	case order.Effort >= depot.Rough && swift:
-		making, applying, guess = .027, .015, min(1.01*guess, max(guess, changed))
+		making, applying, guess = .025, .01, min(1.01*guess, max(guess, changed))
 	}
 	// Each unit of 8 MB takes one core.
 	width, memory := max(1, min(8, changed/8)), int64(mb*min(2*changed, 128))
