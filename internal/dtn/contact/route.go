@@ -159,3 +159,15 @@ func (r Routes) Path(to Node) []Contact {
 	slices.Reverse(path)
 	return path
 }
+
+// LastWindow is the hop of a route, which must have one, at which a release can miss a window. That is its last,
+// unless that stays open for a day, as the LAN from a site's own relay does. contactOf gives a hop's.
+func LastWindow[Hop any](route []Hop, contactOf func(Hop) Contact) Hop {
+	const standing = 24 * time.Hour
+	for _, hop := range slices.Backward(route) {
+		if c := contactOf(hop); c.End.Sub(c.Start) < standing {
+			return hop
+		}
+	}
+	return route[len(route)-1]
+}

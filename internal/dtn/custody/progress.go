@@ -96,7 +96,7 @@ func (n *Node) crowdedArrival(cluster *peer) time.Time {
 	if len(path) < 2 || slices.ContainsFunc(path[:len(path)-1], func(c contact.Contact) bool { return n.fleet.Plan.Metered(c.From, c.To) }) {
 		return time.Time{}
 	}
-	last := path[len(path)-1]
+	last := contact.LastWindow(path, func(c contact.Contact) contact.Contact { return c })
 	room := int64(crowdedShare * float64(last.Volume(last.Start)))
 	for _, j := range cluster.Jobs {
 		for _, p := range j.Patches {

@@ -120,7 +120,7 @@ type outcome struct {
 	// risk is that of the tightest hop on the last piece's way.
 	risk  float64
 	route []Hop
-	// window is the contact that brings the last piece, if the booking sends it.
+	// window is the lastWindow of the last piece, if the booking sends it.
 	window *window
 	// yielded is set if the job kept off the open contacts where it could.
 	yielded bool

@@ -180,7 +180,7 @@ func (b *Booking) take(j *ranked, p *pieces.Patch, l lot, route []leg, result *o
 		b.addCopy(p, copyAt{vertex: hop.edge.to, pieces: set, at: arrives, first: first, booked: true, yielded: yielded, route: hops})
 	}
 	if arrives > result.arrives {
-		*result = outcome{arrives: arrives, risk: risk, route: hops, window: route[len(route)-1].window}
+		*result = outcome{arrives: arrives, risk: risk, route: hops, window: lastWindow(route)}
 	}
 }
 

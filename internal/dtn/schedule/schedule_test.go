@@ -116,3 +116,22 @@ func TestASearchKeepsEachAppInOrderAndCostsNoUrgentJobItsWindow(t *testing.T) {
 		}
 	})
 }
+
+func TestAJobKeepsItsWindowWhenALANFollowsThat(t *testing.T) {
+	pass := contact.Contact{From: 1, To: 2, Start: start, End: start.Add(10 * time.Minute), Rate: 100_000, Delay: time.Second}
+	plan, err := contact.NewPlan(contact.Schedule{Period: 4 * time.Hour, Contacts: []contact.Contact{pass, contact.Always(2, 10, 1e7, 0)}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	f := fleet.New(1)
+	f.Adopt(message.Charter{Members: []message.Member{{Node: 1, Role: message.Ground}, {Node: 2, Role: message.Relay, Storage: 1 << 40}, {Node: 10, Role: message.Cluster}}}, plan)
+	relay, cluster := f.Sites[2], f.Sites[10]
+	relay.Open, relay.Contact = true, pass
+	const size = 50_000_000
+	p := &pieces.Patch{Size: size, Count: message.PieceCount(size), Held: span.Whole(message.PieceCount(size))}
+	cluster.Jobs = []*fleet.Job{{Cluster: cluster, App: "web", Priority: message.Routine, Since: start, Patches: []*pieces.Patch{p}}}
+	in := (&Input{Now: start, Fleet: f, Region: relay.Region, Links: idleLinks{pass}}).withFlights()
+	if kept := sizeOf(in.bookYielding(in.rankRegion(nil), nil).parcels[relay]); kept != size {
+		t.Errorf("it keeps %d bytes in the only window that brings it within four hours", kept)
+	}
+}

@@ -3,6 +3,7 @@ package schedule
 import (
 	"slices"
 
+	"lodestar/internal/dtn/contact"
 	"lodestar/internal/dtn/fleet"
 	"lodestar/internal/dtn/link"
 	"lodestar/internal/dtn/span"
@@ -45,6 +46,11 @@ func (b *Booking) worthYielding(j *ranked) bool {
 		return true
 	}
 	return slices.ContainsFunc(b.open, func(l *edge) bool { return l.open.share(j.bytes) >= yieldingShare })
+}
+
+// lastWindow is the one whose end a route must not miss. By that of a LAN after it, every job could wait and none would go first.
+func lastWindow(route []leg) *window {
+	return contact.LastWindow(route, func(hop leg) contact.Contact { return hop.window.contact }).window
 }
 
 // slackEnd is when a job may end and still be in the same window, with a margin.
@@ -109,7 +115,7 @@ func (r *rehearsal) take(route []leg, bytes float64, result *outcome) {
 		arrives = max(hop.take(bytes), arrives) + hop.window.delay
 	}
 	if arrives > result.arrives {
-		*result = outcome{arrives: arrives, window: route[len(route)-1].window}
+		*result = outcome{arrives: arrives, window: lastWindow(route)}
 	}
 }
 

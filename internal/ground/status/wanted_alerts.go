@@ -18,12 +18,16 @@ func WantedAlerts(v View) ([]api.Alert, error) {
 	}
 	alerts, listed := []api.Alert{}, map[string]bool{}
 	misses := slices.DeleteFunc(gainsOf(v, wanted.Usual, 0, ""), func(g wanted.Gain) bool { return g.Tight })
-	for _, r := range wanted.Rank(misses) {
+	requests := wanted.Rank(misses)
+	for _, r := range requests {
 		site, end := v.name(r.Contact.To), r.Contact.End.UTC()
 		if listed[site] {
 			continue
 		}
 		listed[site] = true
+		if len(listed) == ManyClusters {
+			return []api.Alert{manyWants(requests, v.now)}, nil
+		}
 		// The minutes change with every booking, so only another window or priority is posted again.
 		alert := api.Alert{Kind: api.ContactWanted, Subject: site, Since: v.now, Gist: fmt.Sprint(r.Contact.From, end.Unix(), r.Priority)}
 		alert.Message = fmt.Sprintf("if the contact from %s that ends at %s lasted until %s, %v work would be spared %d minutes; `lodestar contacts wanted --site %s` has the request",
@@ -38,11 +42,18 @@ func WantedAlerts(v View) ([]api.Alert, error) {
 	return alerts, nil
 }
 
-// notedWants leaves out the alert that stands for many sites.
+// manyWants stands for them all, or each wide release would put thousands of alerts in the ledger. It names no site, since anyone may read it.
+func manyWants(requests []wanted.Request, now time.Time) api.Alert {
+	best := requests[0].Priority
+	return api.Alert{
+		Kind: api.ContactWanted, Subject: "many sites", Since: now, Gist: best.String(),
+		Message: fmt.Sprintf("%d contacts are too short for what waits, such as %v work; `lodestar contacts wanted` has the requests", len(requests), best),
+	}
+}
+
 func notedWants(book *ledger.Ledger) (alerts []api.Alert) {
 	for alert := range book.NotedAlerts() {
-		if alert.Kind == api.ContactWanted && alert.Cluster+alert.Relay != "" {
-			alert.Within = ""
+		if alert.Kind == api.ContactWanted {
 			alerts = append(alerts, alert)
 		}
 	}
