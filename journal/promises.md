@@ -178,6 +178,8 @@ From the changelog and the manual.
 | P400 | A replica with `restore` that loses its machine or its disk comes back on the last file that its cluster took, and never on half of one | Rules `restore-is-whole`, `restore-needs-nobody`. `TestPostgreSQLReturnsWithItsRowsAfterTheCrewRetiresItsMachineOutOfContact` |
 | P135 | A ground with a standby is three again after it loses a computer, with no person | Rule `ground-heals`. `TestRandomReplacementsAreLinearizable` |
 | P200 | Nothing begins on a cluster while it is frozen | Rule `freeze-is-kept` |
+| P410 | Asking for contact time changes no plan, and applying what is granted takes no time away | Rules `asking-changes-nothing`, `grant-only-adds` |
+| P411 | The ground adds a hotfix only to an urgent change of settings or a rollback, of an app that chose that | Rule `hotfix-was-chosen` |
 | P230 | Two apps never hold one counted device | Rule `device-has-one-holder` |
 
 ## The logbook, sending ahead, mirrors, retention, builders and outboxes
