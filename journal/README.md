@@ -44,6 +44,7 @@ To learn the design, begin with [custody](custody-by-state.md), [scheduling](sch
 - [After a planned absence](silent-windows.md)
 - [Sending ahead](sending-ahead.md)
 - [Asking for contact time](asking-for-time.md)
+- [A relay in front of a site](site-relays.md)
 - [Hedging on a full contact](hedging-ahead.md)
 - [Links that are dead for good](dead-links.md)
 - [Links that do not follow their plan](plan-as-forecast.md)

@@ -28,4 +28,12 @@ Patches that are being made, or are put off for an absent site, are in no bookin
 Doubt gains more than length does. A patch that just fits is pushed out by later deploys or a wrong guess, when it is too late to ask. The rule in force asks for enough to end before the doubtful part, and 5 minutes.
 
 ## What it costs
-The loop only copies regions that have waiting work and a window that closes, 512 clusters and jobs at a visit. The bookings run beside it. A deploy's forecast only notes that it misses a window, and the client then asks for that app's regions. For the alert, the leader searches by itself and rests 50 times as long as that took. Other replicas read the ledger.
+The loop only copies regions that have waiting work and a window that closes, 512 clusters and jobs at a visit. The bookings run beside it. A deploy's forecast only notes that it misses a window, and the client then asks for that app's regions. For the alert, the leader searches by itself and rests 50 times as long as that took. Other replicas read the ledger. From 20 sites on it is one alert, or each wide release would write thousands.
+
+`BenchmarkAWideFleet` has one release miss a window at each of 20,000 sites behind 40 relays. A search took 1.05 processor seconds on a busy machine, of which about a tenth was the copies that hold the loop, in 40 visits. Three fifths were the two bookings, at 15 µs a job each.
+
+## What the lab had wrong
+- It charged a pair with the app's last patch to arrive before it began, even one for a later version. That hid decoding under "last hop". It now follows the patches behind the release that ran.
+- Preinstalled apps were urgent, and an urgent release does not wait for carried media if a link is open. The product kept its rule, and the lab was at fault: 842 MB crossed for a change of 0.1 MB. They are now routine, and 2 MB cross.
+
+## What it gains

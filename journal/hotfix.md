@@ -48,3 +48,14 @@ The goals came from a model that gave each urgent change to a twin of its app. I
 The ratios are for an urgent second generation. With a routine one, `day-small` has 0.60 and 0.62. The misses of the other shapes were not traced, and `deep-ops` was not measured.
 
 Three of the 160 draws with an urgent second broke my rule that a hotfix brings no older code. In each, a rollback's hotfix came just before. In the one whose log I read, it gave way to the next hotfix after 11 ms, so that nothing recorded it. The rule now allows the release before for that.
+
+## Choosing it once
+`rollout.hotfix: running` has the ground add the hotfix. The proposer prepares the submission as it was given, and again with a hotfix if the file asks for one. So every rule about hotfixes applies unchanged, and a refusal of the second attempt leaves the first.
+
+| It is added | Verdict |
+|---|---|
+| Whenever the forecast offers one | The forecast needs a booking before the save, and knows no weather. A release that should just fit, and does not, is the tail |
+| To every urgent rollback and change of settings | It costs a second generation, and a second run of the hook, where no bytes are missing |
+| While any target has yet to report the release | Chosen |
+
+A deploy counts as a change of settings if its release is the one that some target was sent last. [Asking for contact time](asking-for-time.md#what-it-gains) has the figures.
