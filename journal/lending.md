@@ -17,7 +17,7 @@ A unit is lent only if its estimate is over twice its crossing. So those of the 
 |---|---|
 | The release's hash, and another pass without those machines if that is wrong | Chosen. It needs no new format, and costs nothing while machines are right. A wrong one costs one more pass, once a day. Each unit's hash in the good pass names it |
 | Two machines for each unit | Not built. It doubles the work, and a site may have one |
-| A hash of each unit in the patch | Not built. It would save that pass, for a new format |
+| A checksum of each slow unit, in format 4 | Added. A wrong machine then costs one unit, and not a pass, which takes minutes if it leaves no machine. It is 4 bytes, on units of 1 kB or more. The pass remains for the rest, and for a machine that forges one |
 
 A patch is called bad only after a pass in which no machine had a part.
 

@@ -2,7 +2,8 @@
 //
 // A controller's Pool sends a unit with the old bytes that it draws on, and gets the new bytes back. A machine's
 // Lender needs no key, patch or release for that, and keeps nothing. It is trusted with nothing but those
-// bytes: if the release then has the wrong hash, the patch is applied again without it. See journal/lending.md.
+// bytes. A unit that fails its checksum goes elsewhere, and if a release has the wrong hash,
+// its patch is applied again without those machines. See journal/lending.md.
 package lend
 
 import "time"

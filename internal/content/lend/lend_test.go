@@ -23,6 +23,7 @@ import (
 	"lodestar/internal/content/digest"
 	"lodestar/internal/content/patch"
 	"lodestar/internal/content/patch/patchtest"
+	"lodestar/internal/content/patch/version"
 	"lodestar/internal/content/release"
 	"lodestar/internal/content/release/releasetest"
 	"lodestar/internal/platform/nettest"
@@ -34,7 +35,8 @@ import (
 type upgrade struct {
 	releasetest.Memory
 	base, target *release.Manifest
-	patch        []byte
+	// unchecked is the same in a format that has no checksums.
+	patch, unchecked []byte
 }
 
 var (
@@ -57,11 +59,13 @@ func newUpgrade(t testing.TB) *upgrade {
 	}
 	sampled.Do(func() {
 		text := patchtest.Text(1, 10_000)
-		u.base, u.target = add(text), add(patchtest.Edit(2, text, 20), patchtest.Random(3, 40_000))
-		var out bytes.Buffer
-		_, err := patch.Make(context.Background(), &out, u.target, u, patch.MakeOptions{Base: u.base})
-		patchtest.Must(t, err)
-		u.patch = out.Bytes()
+		u.base, u.target = add(text), add(slices.Concat(patchtest.Edit(2, text, 20), patchtest.Text(4, 4000)), patchtest.Random(3, 40_000))
+		for format, into := range map[version.Number]*[]byte{version.Newest: &u.patch, version.Third: &u.unchecked} {
+			var out bytes.Buffer
+			_, err := patch.Make(context.Background(), &out, u.target, u, patch.MakeOptions{Base: u.base, Version: format})
+			patchtest.Must(t, err)
+			*into = out.Bytes()
+		}
 	})
 	return u
 }
@@ -222,12 +226,18 @@ func TestOnlyTheMachineThatWasWrongIsShunned(t *testing.T) {
 			time.Sleep(time.Second)
 			return mangling(flip)(ctx, w, request, memory)
 		}
-		s := newSite(t, u, taking(time.Second), slowlyWrong)
-		s.mustApply(t, 0, time.Second)
-		time.Sleep(time.Hour)
-		s.mustApply(t, 2, 2*time.Second)
-		if log := s.log.String(); s.asked[1].Load() != 1 || strings.Count(log, "wrongly") != 1 || !strings.Contains(log, "machine=1") {
-			t.Errorf("it was asked %d times, and the log is %s", s.asked[1].Load(), log)
+		// With checksums, the one unit goes to the other machine. Without, both are decoded again here.
+		for wantLent, encoded := range map[int][]byte{2: u.patch, 0: u.unchecked} {
+			s := newSite(t, u, taking(time.Second), slowlyWrong)
+			if lent, err := s.apply(t, encoded); err != nil || lent != wantLent {
+				t.Fatalf("%d units were lent, not %d: %v", lent, wantLent, err)
+			}
+			time.Sleep(time.Hour)
+			s.mustApply(t, 2, 2*time.Second)
+			log := s.log.String()
+			if s.asked[1].Load() != 1 || strings.Count(log, "wrongly") != 1 || !strings.Contains(log, `faulty" machine=1`) {
+				t.Errorf("it was asked %d times, and the log is %s", s.asked[1].Load(), log)
+			}
 		}
 	})
 }
@@ -235,12 +245,16 @@ func TestOnlyTheMachineThatWasWrongIsShunned(t *testing.T) {
 func TestABadPatchIsFoundBadByTheControllerAndBlamedOnNoMachine(t *testing.T) {
 	u := newUpgrade(t)
 	nettest.Test(t, func(t *testing.T) {
-		s, bad := newSite(t, u, patch.Answer), slices.Clone(u.patch)
-		bad[len(bad)/2] ^= 1
-		if _, err := s.apply(t, bad); !errors.Is(err, patch.ErrMalformed) {
-			t.Fatalf("it gave %v", err)
+		// A machine finds a wrong checksum itself, and gives the unit up.
+		for rest, good := range map[time.Duration][]byte{0: u.unchecked, usual.failed: u.patch} {
+			s, bad := newSite(t, u, patch.Answer), slices.Clone(good)
+			bad[len(bad)/2] ^= 1
+			if _, err := s.apply(t, bad); !errors.Is(err, patch.ErrMalformed) {
+				t.Fatalf("it gave %v", err)
+			}
+			time.Sleep(rest)
+			s.mustApply(t, 2, 0)
 		}
-		s.mustApply(t, 2, 0)
 	})
 }
 

@@ -2,6 +2,7 @@ package lend
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -31,6 +32,8 @@ type Loan struct {
 	// results are those of this pass, by unit. doubted are what machines gave in the passes that failed.
 	results map[int]result
 	doubted []result
+	// refuted are the machines whose answers failed a checksum.
+	refuted []*machine
 	passes  int
 }
 
@@ -72,11 +75,15 @@ func (l *Loan) Again() bool {
 // Confirm follows the pass that gave the right release. It shuns the machines that
 // had said otherwise, and returns how many units of that pass were lent.
 func (l *Loan) Confirm() (lent int) {
+	wrong := l.refuted
 	for _, r := range l.doubted {
 		if r.sum != l.results[r.unit].sum {
-			l.pool.config.Log.Warn("a machine decoded part of a patch wrongly, and its memory or processor may be faulty", "machine", r.from.index, "release", l.target)
-			l.pool.shun(r.from, l.pool.timing.wrong)
+			wrong = append(wrong, r.from)
 		}
+	}
+	for _, m := range wrong {
+		l.pool.config.Log.Warn("a machine decoded part of a patch wrongly, and its memory or processor may be faulty", "machine", m.index, "release", l.target)
+		l.pool.shun(m, l.pool.timing.wrong)
 	}
 	for _, r := range l.results {
 		if r.from != nil {
@@ -276,6 +283,11 @@ func (e *errand) attempt(ctx context.Context, at *place) outcome {
 		return outcome{at, err, won || !answered}
 	}
 	err := p.borrow(ctx, at.machine, e.Errand, claim)
+	if errors.Is(err, patch.ErrWrongAnswer) {
+		l.mu.Lock()
+		l.refuted = append(l.refuted, at.machine)
+		l.mu.Unlock()
+	}
 	if !answered && ctx.Err() == nil {
 		p.config.Log.Info("a machine did not decode its part of a patch", "machine", at.index, "release", l.target, "error", err)
 		p.shun(at.machine, p.timing.failed)

@@ -278,9 +278,18 @@ func (a *applier) readUnit(ctx context.Context, r io.Reader, u *unit, head []byt
 }
 
 func decodeUnit(ctx context.Context, u *unit, encoded []byte) error {
-	err := delta.Decode(ctx, u.Unit, encoded)
-	if errors.Is(err, delta.ErrMalformed) {
+	code := encoded
+	if u.hasChecksum(encoded, len(encoded)) {
+		code = encoded[:len(encoded)-checksumSize]
+	}
+	if err := delta.Decode(ctx, u.Unit, code); errors.Is(err, delta.ErrMalformed) {
 		return malformed("%w", err)
+	} else if err != nil || len(code) == len(encoded) {
+		return err
+	}
+	hash, err := u.hash(u.Data[u.sourceSize:])
+	if err == nil && !u.agrees(encoded, hash) {
+		return malformed("a unit has the wrong checksum")
 	}
 	return err
 }

@@ -4,10 +4,9 @@ import (
 	"bufio"
 	"context"
 	"encoding/binary"
+	"errors"
 	"io"
 	"slices"
-
-	"github.com/cespare/xxhash/v2"
 
 	"lodestar/internal/content/digest"
 	"lodestar/internal/content/patch/delta"
@@ -34,7 +33,7 @@ const mostErrands = 16
 //	length, delta
 //	the sources, end to end
 //
-// The answer is the targets, end to end. Only the hash of the whole release shows whether that is right.
+// The answer is the targets, end to end. If the unit has no checksum, only the hash of the whole release shows whether that is right.
 type Errand struct {
 	// Index is the unit's place in its patch.
 	Index int
@@ -53,6 +52,9 @@ type Errand struct {
 	models, bulk int
 }
 
+// ErrWrongAnswer is from Take. If the patch is bad, the answer may yet be that patch's.
+var ErrWrongAnswer = errors.New("the answer does not match the unit's checksum")
+
 // A Claim is told the hash of an errand's targets, and says whether to keep them. For each errand, only one may be kept.
 type Claim func(sum uint64) (keep bool)
 
@@ -61,6 +63,7 @@ func (a *applier) delegate(ctx context.Context, r io.Reader, index int, u *unit,
 	// It may wait long, and outside the budget.
 	arena := &offheap.Arena{Disk: &offheap.Disk{Dir: a.tempDir}}
 	e := &Errand{Index: index, Bytes: int64(length + u.size()), applier: a, unit: *u}
+	e.unit.Version = a.version
 	for _, source := range u.sources {
 		if root := source.node.root().index; root > 0 && !slices.Contains(e.Bases, a.bases[root-1]) {
 			e.Bases = append(e.Bases, a.bases[root-1])
@@ -118,13 +121,13 @@ func (e *Errand) Take(answer io.Reader, claim Claim) error {
 }
 
 func (e *Errand) offer(u *unit, targets []byte, claim Claim) error {
-	hash := xxhash.New()
-	if u.Disk == nil {
-		_, _ = hash.Write(targets)
-	} else if err := scratch.Copy(hash, u.Disk.Blob(targets)); err != nil {
+	hash, err := u.hash(targets)
+	switch {
+	case err != nil:
 		return err
-	}
-	if !claim(hash.Sum64()) {
+	case !u.agrees(e.encoded, hash):
+		return ErrWrongAnswer
+	case !claim(hash):
 		return nil
 	}
 	return e.applier.keepTargets(u, targets)

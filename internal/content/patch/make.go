@@ -190,7 +190,11 @@ func (m *maker) encode(u *unit, o delta.Options) (e encodedUnit, err error) {
 	}
 	var small bytes.Buffer
 	large := m.store.NewWriter()
+	var hash uint64
 	if err := m.withUnit(u, extents, func() error {
+		if hash, err = u.hash(u.Data[u.sourceSize:]); err != nil {
+			return err
+		}
 		if u.Disk == nil {
 			e.costs, err = delta.Encode(m.ctx, &small, u.Unit, o)
 		} else {
@@ -203,6 +207,9 @@ func (m *maker) encode(u *unit, o delta.Options) (e encodedUnit, err error) {
 	e.delta = bytes.NewReader(small.Bytes())
 	if u.Disk != nil {
 		e.delta, err = large.Blob()
+	}
+	if err == nil {
+		e.delta, err = u.withChecksum(e.delta, hash)
 	}
 	return e, err
 }

@@ -15,7 +15,7 @@
 //	count, bases             likewise, for each release that it needs
 //	size, length, delta      the list of paths and modes; only a size of 0 if it is the first base's, else size plus one
 //	length, plan
-//	length, delta            for each unit
+//	length, delta            for each unit, perhaps with a checksum: see checksum.go
 package patch
 
 import (

@@ -104,7 +104,6 @@ func (j job) writeDifference(ctx context.Context, w io.Writer, order depot.Order
 }
 
 func (j job) recipeOf(order depot.Order) recipe {
-	order.Format = formatFor(order)
 	return recipe{Target: j.target.ID(), HasBase: !order.Base.IsZero(), Bases: idsOf(j.bases), Related: idsOf(j.related), Effort: order.Effort, Format: order.Format}
 }
 

@@ -14,7 +14,7 @@ const (
 	Second
 	// Third adds the swift coder, and derives the tables that describe a program's code.
 	Third
-	// Fourth lets the swift coder take units of twice the size.
+	// Fourth lets the swift coder take units of twice the size, and gives those of the slow coders a checksum.
 	Fourth
 
 	Newest = Fourth
