@@ -60,3 +60,13 @@ Past 1 GiB, and below level 4, the fallback remains, and no price knows it.
 Three quarters of making a patch of weights went to finding out whether most of them were unchanged, with a search that did not thin out over new bytes. With one that does, 96 MB take 1.9 processor seconds and not 6.9, for the same bytes.
 
 A raw install of PyTorch's library takes 4.6 processor seconds, of which zstd has 3.9. Its check already follows it unit by unit. What came after was on one core: the patch was read, hashed, encrypted, hashed and copied. That is now done in place on all cores. The client's compression is still not reused: its frames are of a faster level and a smaller window, and cut by upload.
+
+In one run of a whole fleet on five busy cores, at 1 Gbit/s:
+
+| Seconds | Save | Make and check | Send | Apply | The ground's processor seconds |
+|---|--:|--:|--:|--:|--:|
+| Spark installed, 449 MB | 3.2 | 3.1 | 9.3 | 2.5 | 27 |
+| Traefik installed, 94 MB | 2.1 | 1.2 | 1.3 | 1.8 | 11 |
+| Traefik upgraded, 60 MB | 2.3 | 2.7 | 3.6 | 0.5 | 18 |
+
+Nothing is sent until the patch is whole, so making stays in the wait until patches travel in parts. Over both installs, receiving the upload took 7.4 processor seconds, zstd 6.3, and copying the patch to the other replicas 5.6, which runs beside the sending.

@@ -187,14 +187,16 @@ func (p *patches) serve(w http.ResponseWriter, r *http.Request, id digest.Sum) {
 		http.NotFound(w, r)
 		return
 	}
+	var buffer []byte
 	for index := 0; r.Method != http.MethodHead; index++ {
-		piece, ok := p.piece(id, index)
+		piece, ok := p.pieceInto(buffer, id, index)
 		if !ok {
 			return
 		}
 		if _, err := w.Write(piece.Data); err != nil {
 			return
 		}
+		buffer = piece.Data
 	}
 }
 

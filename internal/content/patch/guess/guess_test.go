@@ -109,19 +109,19 @@ func guessRemotely(t *testing.T, target, base *release.Manifest, chunks release.
 
 func TestASurveyTellsKindsOfBytesApart(t *testing.T) {
 	var jar bytes.Buffer
-	members := zip.NewWriter(&jar)
-	for i := range uint64(20) {
+	members, rows := zip.NewWriter(&jar), table(1)
+	for i := range 10 {
 		member, err := members.Create(fmt.Sprint("table", i))
 		patchtest.Must(t, err)
-		_, err = member.Write(table(i)[:100_000])
+		_, err = member.Write(rows[i*40_000:][:40_000])
 		patchtest.Must(t, err)
 	}
 	patchtest.Must(t, members.Close())
 	var weights []byte
-	for draw := rand.New(rand.NewPCG(1, 2)); len(weights) < 1<<20; { //nolint:gosec // The seed makes the test repeat.
+	for draw := rand.New(rand.NewPCG(1, 2)); len(weights) < 1<<18; { //nolint:gosec // The seed makes the test repeat.
 		weights = binary.LittleEndian.AppendUint32(weights, math.Float32bits(float32(draw.NormFloat64()/50)))
 	}
-	for kind, data := range map[makeup.Kind][]byte{makeup.Plain: table(1), makeup.Archives: jar.Bytes(), makeup.Floats: weights, makeup.Random: patchtest.Random(1, 1<<20)} {
+	for kind, data := range map[makeup.Kind][]byte{makeup.Plain: rows, makeup.Archives: jar.Bytes(), makeup.Floats: weights, makeup.Random: patchtest.Random(1, 1<<18)} {
 		chunks := &releasetest.Memory{}
 		found, err := guess.Survey(t.Context(), read(t, chunks, map[string][]byte{"file": data}), nil, chunks)
 		patchtest.Must(t, err)
