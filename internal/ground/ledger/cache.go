@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"maps"
 	"slices"
 	"strings"
@@ -76,12 +77,20 @@ func (l *Ledger) load(state disk.Reader, skipped func(prefix string) bool) {
 		sessions: map[digest.Sum]*Session{}, alerts: map[string]*api.Alert{},
 	}
 	for _, c := range l.caches(func(string) bool { return true }) {
-		if !skipped(c.prefix) {
-			state.Scan(c.prefix, func(key string, data []byte) bool {
-				c.read(key[len(c.prefix):], data)()
-				return true
-			})
+		if skipped(c.prefix) {
+			continue
 		}
+		var keys []string
+		var data [][]byte
+		state.Scan(c.prefix, func(key string, value []byte) bool {
+			keys, data = append(keys, key), append(data, bytes.Clone(value))
+			if len(keys) == readTogether {
+				c.takeAll(l, keys, data)
+				keys, data = nil, nil
+			}
+			return true
+		})
+		c.takeAll(l, keys, data)
 	}
 }
 
@@ -97,7 +106,11 @@ func (l *Ledger) reload(keys []string) {
 			end++
 		}
 		for some := range slices.Chunk(keys[first:end], readTogether) {
-			c.reload(l, some)
+			data := make([][]byte, len(some))
+			for i, key := range some {
+				data[i], _ = l.state.Get(key)
+			}
+			c.takeAll(l, some, data)
 		}
 	}
 }
@@ -105,11 +118,8 @@ func (l *Ledger) reload(keys []string) {
 // readTogether bounds the records that are in memory twice.
 const readTogether = 1024
 
-func (c cache) reload(l *Ledger, keys []string) {
-	data, takes := make([][]byte, len(keys)), make([]func(), len(keys))
-	for i, key := range keys {
-		data[i], _ = l.state.Get(key)
-	}
+func (c cache) takeAll(l *Ledger, keys []string, data [][]byte) {
+	takes := make([]func(), len(keys))
 	read := func(i int) { takes[i] = c.read(keys[i][len(c.prefix):], data[i]) }
 	if l.Each != nil {
 		l.Each(len(keys), read)
