@@ -86,6 +86,9 @@ To learn the design, begin with [custody](custody-by-state.md), [scheduling](sch
 - [Why real processes did not follow the simulator, and patching under load](real-process-speed.md)
 - [Seeing through xz, zstd and images](recoding.md)
 - [Storing images inflated](inflated-images.md)
+- [Work follows the change, for images too](known-layers.md)
+- [Only a site's builds travel](builds-that-travel.md)
+- [The save of a large release](large-saves.md)
 - [What a first install may draw on](related-releases.md)
 - [Coding floats as floats](weights.md)
 

@@ -139,8 +139,9 @@ func (o *artifactOpener) open(sources artifactSources) (api.Artifacts, error) {
 		return nil, err
 	}
 	o.promotedTo = sync.OnceValues(func() ([]api.Cluster, error) {
+		caller, unknown := o.client.Caller(o.ctx)
 		fleet, err := o.client.Clusters(o.ctx, api.Targets{})
-		return servedByOne(clusters, fleet), err
+		return servedByOne(caller, clusters, fleet), cmp.Or(unknown, err)
 	})
 	offered := map[string]*forms{}
 	for _, cluster := range clusters {

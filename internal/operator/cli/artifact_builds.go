@@ -36,7 +36,11 @@ func (o *artifactOpener) buildsToKeep(source *openSource, app spec.App, cluster 
 
 // servedByOne gives the clusters that one release must serve, or none if each target may have its own. A
 // promotion with --release takes the release of a target with the same processors, or else the only one.
-func servedByOne(targets, fleet []api.Cluster) []api.Cluster {
+func servedByOne(caller api.Caller, targets, fleet []api.Cluster) []api.Cluster {
+	seesAll := slices.ContainsFunc(caller.Grants, func(grant api.Grant) bool { return len(grant.Clusters) == 0 && grant.Sees("", "") })
+	if !seesAll {
+		return []api.Cluster{{}} // which stands for those that it cannot see, whose processors are unknown
+	}
 	kindOf := func(c api.Cluster) string { return fmt.Sprint(c.Architectures, architecturesOf(c)) }
 	names, kinds := map[string]bool{}, map[string]bool{}
 	for _, target := range targets {

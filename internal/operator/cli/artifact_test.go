@@ -71,9 +71,10 @@ func TestAnArchiveKeepsEveryBuildWhereAnotherProcessorMayNeedOne(t *testing.T) {
 		return imagetest.Image{Architecture: name, Layers: [][]byte{imagetest.Layer(imagetest.File("a", name))}}
 	}
 	archive := imagetest.Layout(build("amd64"), build("arm64")).Write(t.TempDir())
+	var caller api.Caller
 	besides := func(others ...api.Cluster) func(*artifactOpener, *api.Cluster) {
 		return func(o *artifactOpener, c *api.Cluster) {
-			o.promotedTo = func() ([]api.Cluster, error) { return servedByOne([]api.Cluster{*c}, append(others, *c)), nil }
+			o.promotedTo = func() ([]api.Cluster, error) { return servedByOne(caller, []api.Cluster{*c}, append(others, *c)), nil }
 		}
 	}
 	for name, c := range map[string]struct {
@@ -89,10 +90,14 @@ func TestAnArchiveKeepsEveryBuildWhereAnotherProcessorMayNeedOne(t *testing.T) {
 		"the rest is alike":   {besides(api.Cluster{Name: "mars", Architectures: []string{"arm64"}}), 1},
 		"the rest differs":    {besides(api.Cluster{Name: "mars", Architectures: []string{"amd64"}}), 2},
 		"the rest is unknown": {besides(api.Cluster{Name: "mars"}), 2},
-		"at the first level":  {func(_ *artifactOpener, c *api.Cluster) { c.Level = 1 }, 2},
+		"the rest is hidden": {func(*artifactOpener, *api.Cluster) {
+			caller.Grants = []api.Grant{{Role: api.Deployer, Clusters: []string{"moon"}}}
+		}, 2},
+		"at the first level": {func(_ *artifactOpener, c *api.Cluster) { c.Level = 1 }, 2},
 	} {
 		opener := &artifactOpener{ctx: t.Context(), submission: api.Submission{Spec: spec.App{Runtime: spec.Container, Replicas: 1}}, opened: map[string]*openSource{}}
 		cluster := api.Cluster{Level: 3, Architectures: []string{"arm64"}}
+		caller = api.Administrator("ada")
 		besides()(opener, &cluster)
 		c.edit(opener, &cluster)
 		offered, err := opener.formsFor(archive, cluster)
