@@ -190,6 +190,7 @@ From the changelog and the manual.
 | P202 | Up to the time that it calls complete, each replica's logbook has every exit, or shows a gap. What the ground loses is sent again | Rules `logbook-is-complete`, `logbook-catches-up` |
 | P203 | What is sent ahead cannot be read on the cluster until it is deployed there | Rule `ahead-is-unreadable` |
 | P204 | It takes no promised quota and no paid link | Rules `ahead-takes-no-quota`, `ahead-takes-no-bearer` |
+| P590 | A build that is sent ahead never runs, and cannot be read, on a cluster that it was not deployed to | Rules `build-is-unreadable`, `build-never-runs` |
 | P205 | A mirror that is cut off at any moment is whole, and restores all that was saved before its last update | Rules `mirror-is-whole`, `mirror-restores`, `saved-is-kept` in `mirrors`, `retention` |
 | P206 | Retention keeps each release that a site runs | Rules `needed-release-stays`, `releases-are-kept` in `retention` |
 | P207 | Every replica frees the space of a release that has ended | Rule `space-is-freed` |

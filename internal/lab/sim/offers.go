@@ -22,11 +22,18 @@ type pipeline struct {
 	run *run
 	// offered has the app of each release.
 	offered map[digest.Short]string
+	// allowed holds the releases that have been found deployed to each cluster.
+	allowed map[placed]bool
+}
+
+type placed struct {
+	cluster string
+	release digest.Short
 }
 
 // playOffers makes every release now, since sites read the catalog while they play.
 func playOffers(r *run, offers []scenario.Offer) *pipeline {
-	p := &pipeline{run: r, offered: map[digest.Short]string{}}
+	p := &pipeline{run: r, offered: map[digest.Short]string{}, allowed: map[placed]bool{}}
 	for k, offer := range offers {
 		offer.Line = k + 1
 		release := r.catalog.Release(offer.App, offer.Version)
@@ -79,9 +86,14 @@ func (p *pipeline) readable(cluster string, n *node) string {
 		}
 	}
 	for _, release := range releases {
-		if app, offered := p.offered[release]; offered && !p.deployed(cluster, app, release) {
+		app, offered := p.offered[release]
+		if !offered || p.allowed[placed{cluster, release}] {
+			continue
+		}
+		if !p.deployed(cluster, app, release) {
 			return fmt.Sprintf("build %v of %s in a form that it can read, although that was not deployed there", release, app)
 		}
+		p.allowed[placed{cluster, release}] = true
 	}
 	return ""
 }
