@@ -70,6 +70,8 @@ type Task struct {
 	Work  depot.Work
 	// Optional is set if the patch only saves bytes, since others can do its job. Better is set if it is to replace a hurried one.
 	Optional, Better bool
+	// Ahead is set on one of those that is to be sent ahead. It is the most bytes that there is room for.
+	Ahead int64
 	// Record puts the patch in the catalogue. It is stored on this replica by then.
 	Record func(built depot.Built, done func(error))
 }
@@ -208,7 +210,7 @@ func (q *Queue[W]) Want(waiter W, t Task, priority message.Priority) *Build[W] {
 	}
 	// A patch that was ordered to be sent ahead, or to save bytes, must not keep its low class once a deploy needs it.
 	if b.Optional && !t.Optional || b.Better && !t.Better {
-		b.Optional, b.Better, b.Record = t.Optional, t.Better, t.Record
+		b.Optional, b.Better, b.Ahead, b.Record = t.Optional, t.Better, t.Ahead, t.Record
 		for _, a := range b.attempts {
 			a.review.Within(0)
 		}

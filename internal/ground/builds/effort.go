@@ -46,6 +46,9 @@ type destination struct {
 // clusters, and the time for which its bytes, and its making, keep others waiting. delayed
 // counts the waiters in the queue behind it.
 func (q *Queue[W]) choose(b *Build[W], delayed float64) choice {
+	if b.Ahead > 0 {
+		return q.weigher.forAhead(q.choices(b.Task, b.likeness == likened), q.destinations(b), b.Ahead)
+	}
 	return q.weigher.cheapest(q.choices(b.Task, b.likeness == likened), q.destinations(b), delayed/float64(q.cores()))
 }
 
@@ -85,7 +88,7 @@ func (q *Queue[W]) pressed(queue []waiting[W]) float64 {
 // choices lists the ways from the fewest bytes on.
 func (q *Queue[W]) choices(t Task, likened bool) (choices []choice) {
 	last := depot.Raw
-	if t.Optional || t.Order.Plain || len(t.Order.Repair) > 0 {
+	if t.Optional && t.Ahead == 0 || t.Order.Plain || len(t.Order.Repair) > 0 {
 		last = depot.Best
 	}
 	hoping := !likened && len(t.Order.Others) > 0 && !t.Order.Plain

@@ -55,10 +55,7 @@ func (b booking) at(measured int64) booking {
 
 // cheapest takes the first choice if no plan reaches any of the clusters. Each processor second of a build makes delayed releases a second later.
 func (w *weigher) cheapest(choices []choice, all []destination, delayed float64) choice {
-	weighed := make([]destination, min(len(all), mostWeighed))
-	for i := range weighed {
-		weighed[i] = all[i*len(all)/len(weighed)]
-	}
+	weighed := spokesmen(all)
 	best, least, each := choices[0], math.Inf(1), float64(len(all))/float64(max(len(weighed), 1))
 	weighed = slices.DeleteFunc(weighed, func(to destination) bool { return len(w.Route(to.cluster, w.Now())) == 0 })
 	if len(weighed) == 0 {
@@ -79,6 +76,15 @@ func (w *weigher) cheapest(choices []choice, all []destination, delayed float64)
 		}
 	}
 	return best
+}
+
+// spokesmen are those of a build's destinations that speak for them all.
+func spokesmen(all []destination) []destination {
+	some := make([]destination, min(len(all), mostWeighed))
+	for i := range some {
+		some[i] = all[i*len(all)/len(some)]
+	}
+	return some
 }
 
 // never stands for the time until a release runs, if no planned contact would carry it.

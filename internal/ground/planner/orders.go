@@ -22,6 +22,8 @@ type task struct {
 	merged, better bool
 	// An unasked patch is to be sent ahead. Like a better one, it takes only an idle computer.
 	unasked bool
+	// room is the most bytes that such a one may have, if it may be made at less than the best effort.
+	room int64
 }
 
 func (t task) key() string {
@@ -49,7 +51,7 @@ func (p *Planner) hopeless(key string) bool { return p.builds.Hopeless(key) }
 
 func (p *Planner) forQueue(t task) builds.Task {
 	key, order := t.key(), t.order
-	return builds.Task{Key: key, Order: order, Work: t.work, Better: t.better || t.unasked, Optional: t.merged || t.better || t.unasked, Record: func(built depot.Built, done func(error)) {
+	return builds.Task{Key: key, Order: order, Work: t.work, Better: t.better || t.unasked, Optional: t.merged || t.better || t.unasked, Ahead: t.room, Record: func(built depot.Built, done func(error)) {
 		e := &edge{
 			Key: key, Patch: built.Patch, PatchKey: built.Key, Born: t.born.UnixMilli(), Repair: len(order.Repair) > 0,
 			Merged: t.merged, Plain: order.Plain, Format: formatOf(order), Hurried: built.Hurried, Largest: built.Largest,

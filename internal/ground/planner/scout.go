@@ -191,6 +191,9 @@ func (s *scout) orderFor(l lead, base digest.Sum, most int64) api.Hindrance {
 	case t.work.Guess > s.roomAhead(s.pair.Cluster):
 		return api.AheadNoQuota
 	case s.answer(t.key()) == nil && !s.hopeless(t.key()):
+		if l.Named != 0 { // a canary's patch serves its other clusters too
+			t.room = min(most, s.roomAhead(s.pair.Cluster))
+		}
 		s.want(s.pair, t, message.Bulk)
 	}
 	return api.AheadUnmade
