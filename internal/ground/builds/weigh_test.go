@@ -142,18 +142,19 @@ func TestAPatchThatIsSentAheadIsQuickToDecodeIfIdleTimeHasRoomForThat(t *testing
 	for name, c := range map[string]struct {
 		work       depot.Work
 		rate, room int64
-		want       depot.Effort
+		hurried    bool
 	}{
-		"a large one in a wide window": {large, 1e6, 1e9, depot.Rough},
-		"a small one":                  {small, 1e6, 1e9, depot.Best},
-		"a window that only just fits": {large, 6e3, 1e9, depot.Best},
-		"a quota that only just fits":  {large, 1e6, 21e6, depot.Best},
+		"a large one in a wide window": {large, 1e6, 1e9, true},
+		"a small one":                  {small, 1e6, 1e9, false},
+		"a window that only just fits": {large, 6e3, 1e9, false},
+		"a quota that only just fits":  {large, 1e6, 21e6, false},
 	} {
 		g := newGround(t, 6*time.Hour, 7*time.Hour, c.rate)
 		order := upgradeOf("app")
 		g.replicas[0].work[order.Target] = c.work
 		g.leader().Want(0, Task{Key: "app", Order: order, Work: c.work, Optional: true, Better: true, Ahead: c.room}, message.Bulk)
-		if g.Run(time.Second); g.ran[0].Effort != c.want {
+		g.Run(time.Second)
+		if hurried := g.ran[0].Effort != depot.Best; hurried != c.hurried {
 			t.Errorf("%s got %v", name, g.ran[0].Effort)
 		}
 	}

@@ -85,10 +85,11 @@ func (s *scout) remaining(steps []*edge) []*edge {
 
 // awaited lists the leads that are no prospects any more since they have been deployed, and that the path may yet take.
 func (s *scout) awaited(others []lead) (leads []lead) {
+	unfinished := s.pair.building || !s.pair.Until.IsZero()
 	for _, l := range s.pair.leads {
 		l.steps = s.remaining(l.steps)
 		continued := slices.ContainsFunc(others, func(other lead) bool { return other.continues(l.Prospect) })
-		if s.pair.building && !continued && len(l.steps) > 0 && s.intended(l.Release) {
+		if unfinished && !continued && len(l.steps) > 0 && s.mayPass(l.steps[len(l.steps)-1].Patch.Target) {
 			leads = append(leads, l)
 		}
 	}

@@ -93,3 +93,28 @@ func TestBuildsThatAreNeverDeployedTakeAtMostTwiceTheReleasesSize(t *testing.T) 
 		t.Errorf("built %v, and the hindrances are %q", r.built, got)
 	}
 }
+
+func TestABuildStaysWhileItsDeployIsDeferred(t *testing.T) {
+	r := newAheadRig(t)
+	r.name("b")
+	r.atRelay("a>b")
+	away := r.demand(11, "a", "")
+	r.deploy(11, r.release("b"))
+	away.Until = epoch.Add(100 * time.Hour)
+	r.planner.Set(away)
+	r.name()
+	r.mustSend(t, "a>b stopped")
+}
+
+func TestAFirstInstallThatComesAfterItsBuildHasExpiredIsPlannedOnce(t *testing.T) {
+	r := newAheadRig(t)
+	r.planner.Set(Demand{Cluster: 11, App: "app"})
+	r.room = 0
+	r.name("b")
+	r.Run(11 * 24 * time.Hour)
+	r.planner.Set(r.demand(11, "", "b:routine"))
+	r.Run(time.Hour)
+	if c := r.planner.cluster(11); c.pairs["app"] == nil || r.shipped(11) != "routine [>b]" {
+		t.Errorf("the pair is lost, after building %v", r.built)
+	}
+}

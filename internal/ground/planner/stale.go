@@ -59,6 +59,8 @@ func (p *Planner) planStale(node contact.Node) (planned int) {
 			delete(c.busy, one)
 		}
 		if len(one.Intents)+len(one.Held)+len(one.leads) == 0 && one.Until.IsZero() {
+			one.prospects = nil
+			p.watch(one)
 			delete(c.pairs, one.App)
 			delete(c.busy, one)
 		}

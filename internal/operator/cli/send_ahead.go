@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"lodestar/api"
+	"lodestar/internal/content/digest"
 	"lodestar/internal/operator/apply"
 	"lodestar/internal/platform/exit"
 	"lodestar/internal/protocol/spec"
@@ -102,7 +103,7 @@ func (s *aheadSender) send(ctx context.Context, file apply.File) (api.SentAhead,
 	}
 	sources := sourcesOf(file.Path, file.AppFile)
 	if s.artifact != "" {
-		sources.one, deploy.Release = s.artifact, build.Release
+		sources.one, deploy.Release = s.artifact, digest.Sum{}
 	} else if !file.NamesRelease() {
 		return api.SentAhead{}, exit.BadInput.Errorf("spec.artifact is needed, unless --artifact gives one")
 	}

@@ -32,7 +32,7 @@ function inOrder(rows) {
 
 export function appPage(query) {
   const app = query.name ?? '', followed = app ? follow({app}) : [];
-  if (!followed?.length) return [heading(app), followed && empty('There is no such app, or you may not see it.')];
+  if (!followed?.length) return [heading(app), followed && (app && aheadCard(app) || empty('There is no such app, or you may not see it.'))];
   const rows = inOrder(followed), history = read(withQuery('history', {app, from: query.from, limit: historyPage}), app);
   const chosen = rows.find(row => row.cluster === query.cluster) ?? rows.find(row => stateOf(row) === 'failed') ?? rows.find(needsAttention) ?? rows.find(underWay) ?? rows[0];
   const trip = read(withQuery('journeys', {app, cluster: chosen.cluster}), app)?.find(({status}) => status.desired.generation === chosen.desired.generation);
