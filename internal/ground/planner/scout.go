@@ -58,6 +58,16 @@ func planAhead(w *planning) {
 	s.settle(append(s.awaited(leads), leads...))
 }
 
+// overtaken reports whether a patch that is being sent ahead has more left to send than an intent's usual one would have.
+// It starts from an older release, if others have been deployed since it was chosen.
+func overtaken(w *planning, k int, e *edge) bool {
+	if w.pair.shipped[e] || !slices.Contains(w.pair.ahead, e) {
+		return false
+	}
+	usual := w.nearestTo(k)
+	return e.From != usual.Short() && w.cost(e) > unsentCost(w.taskFor(k, usual).work.Guess)
+}
+
 // noteEarly counts what the path has taken over.
 func (s *scout) noteEarly() {
 	if len(s.path) == 0 {
