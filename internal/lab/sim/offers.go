@@ -31,8 +31,11 @@ type placed struct {
 	release digest.Short
 }
 
-// playOffers makes every release now, since sites read the catalog while they play.
+// playOffers makes every release now, since sites read the catalog while they play. With no offers there is no pipeline.
 func playOffers(r *run, offers []scenario.Offer) *pipeline {
+	if len(offers) == 0 {
+		return nil
+	}
 	p := &pipeline{run: r, offered: map[digest.Short]string{}, allowed: map[placed]bool{}}
 	for k, offer := range offers {
 		offer.Line = k + 1
@@ -73,7 +76,7 @@ func (p *pipeline) attempt(build api.Build, left int) {
 // readable names a build that a controller has, or has the key to, although nobody has yet deployed it there.
 // A build that is on no controller cannot run either.
 func (p *pipeline) readable(cluster string, n *node) string {
-	if len(p.offered) == 0 {
+	if p == nil {
 		return ""
 	}
 	var releases []digest.Short
