@@ -28,6 +28,8 @@ type Ahead struct {
 	Arrived int64 `json:"arrived"`
 	// Stopped is set if no more is sent, as after a failed canary.
 	Stopped bool `json:"stopped,omitempty"`
+	// Follows is set if the patch starts from another build, and so serves only if that is deployed there first.
+	Follows string `json:"follows,omitempty"`
 	// Hindrance is set while none of a Build is on its way, and Why is its Words.
 	Hindrance Hindrance `json:"hindrance,omitempty"`
 	Why       string    `json:"why,omitempty"`
@@ -58,7 +60,7 @@ func (h Hindrance) Words() string {
 		AheadPaid:      "a link on the way is paid for",
 		AheadNoQuota:   "the unpromised quota is too small",
 		AheadSilent:    "the cluster is silent or away",
-		AheadSpent:     "twice the release's size has been sent since the last deploy",
+		AheadSpent:     "twice the release's size has been sent ahead since the last deploy",
 		AheadUnmade:    "its patch is not made yet",
 		AheadNotStored: "the ground does not have the build",
 	}[h], string(h))

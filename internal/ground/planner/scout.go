@@ -10,15 +10,17 @@ import (
 	"lodestar/internal/protocol/message"
 )
 
-// Until a pair is next deployed to, it is sent at most aheadCopies of the release's size unasked, and at most
-// mostAhead patches for canaries' releases. A cluster that is left behind for good so stops being sent any.
+// Until a pair is next deployed to, each kind of lead is sent at most aheadCopies of the release's size, and at most
+// mostAhead patches go for canaries' releases. A cluster that is left behind for good so stops being sent any.
 const mostAhead, aheadCopies = 12, 2
 
 // leastAhead is the bytes that any app may be sent, since a patch has a header however small its release is.
 const leastAhead = 64 << 10
 
-// scout plans a pair's leads, once its path is known. Every lead starts from a release that was deployed to the
-// cluster, and never from another prospect: the cluster would have to build that one, and so could read it.
+func allowance(prospect Prospect) int64 { return max(aheadCopies*prospect.Size, leastAhead) }
+
+// scout plans a pair's leads, once its path is known. A prospect's own lead starts from a release that was deployed to
+// the cluster, and never passes through another prospect: the cluster would have to build that one, and so could read it.
 type scout struct {
 	*planning
 	// spent is the bytes that have been sent ahead in vain, or are being sent for each lead.
@@ -30,7 +32,8 @@ type recalledAhead struct {
 	// generation is the pair's newest as they were counted.
 	generation uint64
 	patches    int
-	bytes      int64
+	// following are the bytes of followers, and bytes those of other leads. Each kind has an allowance.
+	bytes, following int64
 }
 
 func planAhead(w *planning) {
@@ -45,16 +48,23 @@ func planAhead(w *planning) {
 	leads := make([]lead, len(one.prospects))
 	s.spent = one.recalled.bytes
 	for k, prospect := range one.prospects {
-		leads[k] = s.carryOver(prospect)
+		leads[k] = s.carryOver(lead{Prospect: prospect})
 		s.spent += s.sent(leads[k].steps)
 	}
+	s.noteHabit()
+	followers := s.followers()
 	// The newest is the likeliest to be deployed, so it has the first claim on the bounds.
 	for k := range slices.Backward(leads) {
 		s.spent -= s.sent(leads[k].steps)
+		if s.leavesToFollower(leads[k], one.prospects[k+1:], followers) {
+			leads[k] = lead{}
+			continue
+		}
 		leads[k] = s.revise(leads[k])
 		s.spent += sizeOf(leads[k].steps)
 	}
 	leads = slices.DeleteFunc(leads, func(l lead) bool { return len(l.steps) == 0 && l.hindrance == "" })
+	leads = append(leads, followers...)
 	s.settle(append(s.awaited(leads), leads...))
 }
 
@@ -80,10 +90,9 @@ func (s *scout) noteEarly() {
 	}
 }
 
-// carryOver is a prospect's last lead, without the patches that the path has passed or that are lost.
-func (s *scout) carryOver(prospect Prospect) lead {
-	next := lead{Prospect: prospect}
-	if at := slices.IndexFunc(s.pair.leads, func(l lead) bool { return prospect.continues(l.Prospect) }); at >= 0 {
+// carryOver gives a lead the patches that it last had, but for those that the path has passed or that are lost.
+func (s *scout) carryOver(next lead) lead {
+	if at := slices.IndexFunc(s.pair.leads, func(l lead) bool { return l.follows == next.follows && next.continues(l.Prospect) }); at >= 0 {
 		next.steps, next.listed = s.remaining(s.pair.leads[at].steps), s.pair.leads[at].listed
 	}
 	return next
@@ -108,9 +117,8 @@ func (s *scout) awaited(others []lead) (leads []lead) {
 
 // revise leaves a lead with neither steps nor a hindrance if it is over.
 func (s *scout) revise(l lead) lead {
-	left := time.Unix(l.Until, 0).Sub(s.node.Now())
 	switch {
-	case left <= 0, s.have[l.Release.Short()]:
+	case l.Until <= s.node.Now().Unix(), s.have[l.Release.Short()]:
 		return lead{}
 	case s.pair.building: // The path is not whole, so nothing is known of the bases.
 		l.hindrance = api.AheadUnmade
@@ -128,9 +136,14 @@ func (s *scout) revise(l lead) lead {
 		l.hindrance = ""
 	}
 	if len(l.steps) > 0 || l.Named != 0 {
-		s.reviewIn(left)
+		s.reviewAt(l.Prospect)
 	}
 	return l
+}
+
+// reviewAt has the pair planned again when a prospect is given up.
+func (s *scout) reviewAt(prospect Prospect) {
+	s.reviewIn(time.Unix(prospect.Until, 0).Sub(s.node.Now()))
 }
 
 // stepsFor is the patches to a lead's release, or why there are none. It orders one that is missing, or that would save bytes.
@@ -152,7 +165,7 @@ func (s *scout) stepsFor(l lead) ([]*edge, api.Hindrance) {
 	if !travelling && !s.serves(steps, installs) {
 		steps = nil
 	}
-	allowed := max(aheadCopies*l.Size, leastAhead) - s.spent - s.sent(l.steps)
+	allowed := allowance(l.Prospect) - s.spent - s.sent(l.steps)
 	if l.Named == 0 && one.recalled.patches+len(s.begun(l.steps)) >= mostAhead {
 		allowed = 0
 	}
@@ -240,7 +253,11 @@ func (s *scout) settle(leads []lead) {
 	}
 	for _, l := range one.leads {
 		for _, e := range s.begun(l.steps) {
-			if !slices.Contains(ahead, e) {
+			switch {
+			case slices.Contains(ahead, e):
+			case l.follows:
+				one.recalled.following += s.sent([]*edge{e})
+			default:
 				one.recalled.patches++
 				one.recalled.bytes += s.sent([]*edge{e})
 			}

@@ -25,12 +25,12 @@ func (r *aheadRig) hindrances() (all []api.Hindrance) {
 	return all
 }
 
-func TestNoBuildIsSentByWayOfAnotherThatWasNotDeployed(t *testing.T) {
+func TestNoBuildIsReachedByWayOfAnotherThatWasNotDeployed(t *testing.T) {
 	r := newAheadRig(t)
 	r.ship(r.demand(10, "a", "b:routine c:routine"))
 	r.name("b", "c")
-	r.mustSend(t, "a>b a>c")
-	r.atRelay("a>b", "a>c")
+	r.mustSend(t, "a>b a>c b>c")
+	r.atRelay("a>b", "a>c", "b>c")
 	built := len(r.built)
 	r.planner.Set(r.demand(11, "a", "c:routine"))
 	r.name()
@@ -116,5 +116,39 @@ func TestAFirstInstallThatComesAfterItsBuildHasExpiredIsPlannedOnce(t *testing.T
 	r.Run(time.Hour)
 	if c := r.planner.cluster(11); c.pairs["app"] == nil || r.shipped(11) != "routine [>b]" {
 		t.Errorf("the pair is lost, after building %v", r.built)
+	}
+}
+
+func TestBuildsThatAreDeployedInOrderTakeOnlyTheirOwnChanges(t *testing.T) {
+	r := newAheadRig(t)
+	r.sizes["c>d"], r.sizes["b>d"], r.sizes["a>d"] = mb, 3*mb, 13*mb
+	r.atRelay("a>b", "b>c", "c>d")
+	r.name("b", "c", "d")
+	r.mustSend(t, "a>b a>d b>c c>d")
+	if ahead := r.planner.Ahead(11, "app"); len(ahead) != 3 || ahead[1].Follows != r.release("b").Short() || ahead[2].Follows != 0 {
+		t.Errorf("it shows %+v", ahead)
+	}
+	built := len(r.built)
+	r.planner.Set(r.demand(11, "a", "b:routine"))
+	r.name("c", "d")
+	r.mustSend(t, "b>c c>d")
+	r.planner.Set(r.demand(11, "a", "b:routine c:routine"))
+	r.name("d")
+	r.mustSend(t, "c>d")
+	if r.shipped(11) != "routine [a>b] routine [b>c]" || len(r.built) != built {
+		t.Errorf("shipped %q, after building %v", r.shipped(11), r.built)
+	}
+}
+
+func TestADeployDoesNotWaitForALargerPatchThatWasToGoAhead(t *testing.T) {
+	r := newAheadRig(t)
+	r.atRelay("a>b")
+	r.name("c")
+	both := r.demand(11, "a", "b:routine c:routine")
+	both.Intents[1].Needed, both.Intents[2].Work.Guess = true, 2*mb
+	r.planner.Set(both)
+	r.name()
+	if r.shipped(11) != "routine [a>b] routine [b>c]" {
+		t.Errorf("shipped %q, after building %v", r.shipped(11), r.built)
 	}
 }

@@ -20,10 +20,14 @@ func (v View) Ahead(query api.Query) ([]api.Ahead, error) {
 	}
 	for _, one := range v.SentAhead(nodes, query.App) {
 		if cluster := fleet.Name(one.Cluster); v.sees(one.App, cluster) {
-			list = append(list, api.Ahead{
+			ahead := api.Ahead{
 				App: one.App, Cluster: cluster, Release: one.Release.String(), Version: one.Version, Bytes: one.Bytes, Arrived: one.Arrived, Stopped: one.Stopped,
 				Hindrance: one.Hindrance, Why: one.Hindrance.Words(),
-			})
+			}
+			if one.Follows != 0 {
+				ahead.Follows = one.Follows.String()
+			}
+			list = append(list, ahead)
 		}
 	}
 	slices.SortStableFunc(list, func(a, b api.Ahead) int { return cmp.Or(cmp.Compare(a.App, b.App), cmp.Compare(a.Cluster, b.Cluster)) })

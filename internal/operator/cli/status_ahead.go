@@ -45,6 +45,9 @@ func printAhead(term *terminal, ahead []api.Ahead) {
 		} else if one.Stopped {
 			arrived += ", stopped"
 		}
+		if one.Follows != "" {
+			arrived += ", to follow " + versioned(one.Follows, "")
+		}
 		out.row(one.App, one.Cluster, versioned(one.Release, one.Version), arrived)
 	}
 	out.end()

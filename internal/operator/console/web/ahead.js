@@ -11,6 +11,6 @@ export function aheadCard(app) {
     fold('ahead', ahead, 10, shown => table(shown, one => `${one.cluster} ${one.release}`, {
       'Cluster': one => one.cluster,
       'Release': releaseName,
-      'Arrived': one => one.hindrance ? muted(`None: ${one.why}`) : `${size(one.arrived)} of ${size(one.bytes)}${one.stopped ? ', stopped' : ''}`,
+      'Arrived': one => one.hindrance ? muted(`None: ${one.why}`) : `${size(one.arrived)} of ${size(one.bytes)}${one.stopped ? ', stopped' : ''}${one.follows ? `, to follow ${one.follows.slice(0, 12)}` : ''}`,
     })));
 }
