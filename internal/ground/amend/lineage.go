@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"maps"
 	"slices"
-	"strings"
 
 	"lodestar/api"
 	"lodestar/internal/content/digest"
@@ -18,7 +17,7 @@ import (
 )
 
 // mostReplaced bounds what the ledger keeps of files. Past it, the next directory needs Overwrite.
-const mostReplaced = 2 * spec.MaxSites
+const mostReplaced = 4 * spec.MaxSites
 
 // checkLineage refuses a directory that would undo what someone else has applied. It must have described
 // the fleet as it is, or as it was before some files were applied, and then bring back no value that those replaced.
@@ -83,7 +82,7 @@ func union[K comparable, V any](a, b map[K]V) map[K]V {
 	return both
 }
 
-// entry is what a fleet file says of one site, encoded. The ground's has the keys that belong to no site.
+// entry is what a fleet file says of one site, in JSON. The ground's has the keys that belong to no site.
 type entry struct{ json, addresses, public, bearers string }
 
 func entries(fleet spec.Fleet, charter message.Charter) map[contact.Node]entry {
@@ -98,19 +97,48 @@ func entries(fleet spec.Fleet, charter message.Charter) map[contact.Node]entry {
 	sites[fleet.Ground.Node] = fleet
 	all := make(map[contact.Node]entry, len(sites))
 	for _, member := range charter.Members {
-		text, _ := json.Marshal(sites[member.Node]) // as the API carries it
-		var bearers []byte
+		var bearers [][]byte
 		for _, bearer := range member.Bearers {
 			bearer.Grants = nil // they are not in the fleet file
-			bearers = append(bearers, wire.Encode(bearer)...)
+			bearers = append(bearers, wire.Encode(bearer))
 		}
-		all[member.Node] = entry{string(text), strings.Join(member.Addresses, " "), strings.Join(member.Public, " "), string(bearers)}
+		all[member.Node] = entry{asJSON(sites[member.Node]), asJSON(member.Addresses), asJSON(member.Public), asJSON(bearers)}
 	}
 	return all
 }
 
-func (e entry) values() map[string]json.RawMessage {
-	values := map[string]json.RawMessage{"addresses": []byte(e.addresses), "public": []byte(e.public), "bearers": []byte(e.bearers)}
-	_ = json.Unmarshal([]byte(e.json), &values) // it is empty for a site that is not listed
+// asJSON is empty for a list with no items, however that was made.
+func asJSON(value any) string {
+	text, _ := json.Marshal(value) // the API carries all of these
+	if string(text) == "[]" || string(text) == "null" {
+		return ""
+	}
+	return string(text)
+}
+
+// values has every part of an entry by its path, so that a change to one label or bearer hides none to another.
+func (e entry) values() map[string][]byte {
+	values := map[string][]byte{}
+	for key, text := range map[string]string{"site": e.json, "addresses": e.addresses, "public": e.public, "bearers": e.bearers} {
+		flatten(values, key, []byte(text))
+	}
 	return values
+}
+
+// flatten adds a JSON value, or an object's fields. A list's items have no names, so each is its own path.
+func flatten(values map[string][]byte, path string, text []byte) {
+	var fields map[string]json.RawMessage
+	var items []json.RawMessage
+	if json.Unmarshal(text, &fields) == nil {
+		for key, field := range fields {
+			flatten(values, path+"\x00"+key, field)
+		}
+		return
+	}
+	values[path] = text
+	if json.Unmarshal(text, &items) == nil {
+		for _, item := range items {
+			values[path+"\x00"+string(item)] = item
+		}
+	}
 }

@@ -187,6 +187,16 @@ func TestADirectoryFollowsFilesOnlyIfItUndoesNone(t *testing.T) {
 	}
 }
 
+func TestADirectoryThatChangesOneLabelUndoesNoOther(t *testing.T) {
+	r := start(ships(t))
+	_, err := r.apply(file(ships(t, "ring: one", "ring: one, deck: aft")))
+	expect(t, "the file", err, "")
+	_, err = r.apply(directory(ships(t), ships(t, "ring: one", "ring: one, flag: red")))
+	expect(t, "from before the file", err, "would undo a fleet file")
+	_, err = r.apply(directory(ships(t), ships(t, "ring: one", "ring: one, deck: aft, flag: red")))
+	expect(t, "from the file", err, "")
+}
+
 func BenchmarkOneLabelOf20000Sites(b *testing.B) {
 	fleet := ships(b)
 	for ship := fleet.Clusters[1]; len(fleet.Clusters) < 20_000; {
