@@ -87,7 +87,7 @@ Each used fresh seeds of the widest range.
 
 The last five are 70008658, 70020055, 70020456, 70023107 and 70032894. They and 60046490 have since been traced, and all but 70008658 mended: see `override-gave-up-too-much`, `floors-of-a-failed-declaration`, `upgrade-from-an-old-disk` and `fetch-before-the-slots` in [bugs/](bugs/).
 
-## Five fresh seeds whose checker lacks a case
+## Six fresh seeds whose checker lacks a case
 
 Each was read from its record, and none was traced further. The product seems to have done what the manual says, and no checker was changed.
 
@@ -98,3 +98,4 @@ Each was read from its record, and none was traced further. The product seems to
 | 91101714 | A plain rollback was refused, and named `--to`. The checker takes any refusal for the quota's |
 | 510012 | A site that was put back had no release left to return to, and failed the rollback by name |
 | 59008 | The run ended 20 minutes after a site returned from its image, with no report of it shown |
+| 610034 | A site of two gave a crate up once the ground had it, since its second computer was cut off. The first then lost its disk. The ground has the file, and [never sends one back](../README.md#known-issues); the checker expects two copies at the site |
