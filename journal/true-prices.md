@@ -49,3 +49,5 @@ A patch that is already made is not made again at a quicker effort. That could o
 | The program itself, over a bearer that has just carried 30 MB | Waits for a slow effort | Running after 3 s |
 
 **What it costs.** Spark's install at 1 Gbit/s now sends 449 MB. By an earlier run, the quick effort sent about 6% less.
+
+On four seeds each of `ack-loss`, `day-small` and `storm`, mean lateness is the same to a tenth of a minute, and link bytes to 0.4%. Their releases have no kinds, and their sites have two cores.
