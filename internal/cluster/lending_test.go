@@ -39,4 +39,9 @@ func TestOnlyMachinesThatMayRunAnAppAreLentItsBytes(t *testing.T) {
 		equal(t, "Files", needs(model, "m1", "u1"), "[0 2] map[zone:a] none")
 		equal(t, "an app with no intent here", needs("stranger", "x", "a"), "[] none none")
 	}
+	// Each machine has four cores, and the second is drained.
+	for listening, cores := range []int{0, 6, 6, mostCores} {
+		s.leader().config.Listening = listening
+		equal(t, "the cores that are reported", s.leader().equipment().DecodeCores, cores)
+	}
 }
