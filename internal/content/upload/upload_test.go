@@ -11,7 +11,6 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/iotest"
-	"testing/synctest"
 	"time"
 
 	"lodestar/internal/content/digest"
@@ -194,25 +193,27 @@ func TestAManifestThatCannotBeReadIsNotCalledBad(t *testing.T) {
 }
 
 func TestChunksArePassedOnAndASlowPeerHoldsUpNothing(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		g, client := newGround(t)
-		quick, toQuick := newGround(t)
-		frozen, toFrozen := newGround(t)
-		full, toFull := newGround(t)
-		thaw := make(chan struct{})
-		frozen.before = func(*http.Request) error { <-thaw; return errors.New("it was frozen") }
-		full.server.Admit = func(lacking int64) error { return fmt.Errorf("no room for %d bytes", lacking) }
-		g.server.Peers = func() []Client { return []Client{toFrozen, toQuick, toFull} }
-		m, source := sample(4 << 20)
-		if err := client.Send(t.Context(), m, source, nil); err != nil {
-			t.Fatal(err)
+	g, client := newGround(t)
+	quick, toQuick := newGround(t)
+	frozen, toFrozen := newGround(t)
+	full, toFull := newGround(t)
+	thaw, asked := make(chan struct{}), make(chan int64, 1)
+	defer close(thaw)
+	frozen.before = func(*http.Request) error { <-thaw; return errors.New("it was frozen") }
+	full.server.Admit = func(lacking int64) error { asked <- lacking; return errors.New("it has no room") }
+	g.server.Peers = func() []Client { return []Client{toFrozen, toQuick, toFull} }
+	m, source := sample(4 << 20)
+	if err := client.Send(t.Context(), m, source, nil); err != nil {
+		t.Fatal(err)
+	}
+	for _, chunk := range m.Chunks() {
+		for arrival := quick.Arrival(chunk); arrival != nil; arrival = quick.Arrival(chunk) {
+			<-arrival
 		}
-		synctest.Wait()
-		if missing := quick.Missing(m); len(missing) > 0 || quick.Has(m.ID()) || full.Bytes() > 0 {
-			t.Errorf("one peer lacks %d chunks, and keeps the release: %v; the full one took %d bytes", len(missing), quick.Has(m.ID()), full.Bytes())
-		}
-		close(thaw)
-	})
+	}
+	if lacking := <-asked; lacking != m.Size() || full.Bytes() > 0 || quick.Has(m.ID()) {
+		t.Errorf("the full peer lacked %d bytes and took %d; the quick one keeps the release: %v", lacking, full.Bytes(), quick.Has(m.ID()))
+	}
 }
 
 func TestPlainBytesAreSentOnlyWhereTheyAreQuicker(t *testing.T) {
