@@ -27,7 +27,8 @@ The first two were not measured apart. Together, by the method of [known layers]
 | Six packages upgraded | 3.9 (3.7 to 6.0) | **7.4** (3.7 to 8.5) |
 
 **The limit is far off, and the upgrade did not gain.** Its two slow runs took about the core-seconds of the quick one, so they were waiting. Another fleet was
-writing to the same disk, and the store now paces its writes, but the cause was not found. It needs measuring alone.
+writing to the same disk, and the store now paces its writes, but the cause was not found. With the ground alone, on four cores of a busy computer,
+the upgrade took 8.8 and 7.5 s against one run of 9.5, and the install 10.7 and 8.7 against 13.0.
 
 ## What stands in the way
 
