@@ -19,6 +19,7 @@ To learn the design, begin with [custody](custody-by-state.md), [scheduling](sch
 - [Reads on the protocol's own loop](reads.md)
 - [Splitting the ground's loop](splitting-the-loop.md)
 - [The ground at 200,000 rows](full-size-ground.md)
+- [Twenty thousand sites on one ground](twenty-thousand-sites.md)
 - [2,000 real sites, and other runs on many machines](real-sites.md)
 - [Retention](retention.md)
 - [Deciding quota inside the state machine](quota.md)
