@@ -38,6 +38,7 @@ Seconds on one core of a busy computer, one run each. A full check of 1.9 s foll
 | Six packages differ | 3.6 | 2.7 |
 
 - A moved file gets a new time, unless the running release has it too. Otherwise a file that goes back to earlier bytes would go back in time, and caches would keep the bytes between.
+- A tester found what that first cost: after a failed upgrade, the release before the good one had no files, so a rollback to it waited on a full disk. They are now laid out again when a rollout fails, unless the agent restarted during it.
 - **An app's first upgrade has no spare,** and neither has a site of one computer, which keeps no tree of the release before. They still write it all. Copying a spare in idle time would hide that, at the price of a write that may never be needed. It was not built.
 
 ## What stands in the way

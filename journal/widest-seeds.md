@@ -98,6 +98,6 @@ Each was read from its record, and none was traced further. The product seems to
 | 91101714 | A plain rollback was refused, and named `--to`. The checker takes any refusal for the quota's |
 | 510012 | A site that was put back had no release left to return to, and failed the rollback by name |
 | 59008 | The run ended 20 minutes after a site returned from its image, with no report of it shown |
-| 610034 | A site of two gave a crate up once the ground had it, since its second computer was cut off. The first then lost its disk. The ground has the file, and [never sends one back](../README.md#known-issues); the checker expects two copies at the site |
+| 610034 | A site of two gave a crate up once the ground had it, since its second computer was cut off. The first then lost its disk. The ground has the file, and [never sends one back](../README.md#known-issues); the checker expects two copies at the site. Seed 580237 ends alike with no computer cut off, and is not traced, so the README lists both |
 
 History 94465 of `TestRollbackAndCancelAgreeWithANaiveModel` is of this kind too. Two deploys wait in a freeze, the freeze ends, the second is cancelled, and a rollback follows. The ledger names the first, which the cancellation already wants. The model expects a refusal, since it still takes that one for superseded in the freeze.

@@ -95,6 +95,7 @@ type slot struct {
 	rollback, reverts bool
 	trial             trial
 	fetch             *preparation
+	recycled          recycled
 	hook              *hook
 	metering          *metering
 	// heardOf is what other machines knew of the app, when no controller was in reach.
@@ -330,6 +331,7 @@ func (s *slot) obey(o order.Order) {
 		if o.Stop || o.Settled != nil {
 			s.fetch.cancel()
 			s.fetch = nil
+			replaceSpare(s)
 		}
 	}
 	if o.Retag != 0 {

@@ -8,16 +8,18 @@ import (
 )
 
 // Recycle implements agent.Recycler. The spare's directory moves on the loop, as in Retain.
-func (s *Tree) Recycle(app string, spare, next digest.Sum) {
+func (s *Tree) Recycle(app string, spare, next digest.Sum) (taken bool) {
 	from, dir := s.ReleaseFor(app, spare), s.ReleaseFor(app, next)
 	if _, err := os.Lstat(dir); err == nil || !s.Recycles || s.preparing[from] != nil || s.preparing[dir] != nil {
-		return
+		return false
 	}
 	s.Forget(from)
 	trash := s.newTrash()
-	if os.Rename(from, trash) == nil { // it may never have been laid out here
-		s.spares.Store(dir, release.Laid{Release: spare, Dir: trash})
+	if os.Rename(from, trash) != nil { // it may never have been laid out here
+		return false
 	}
+	s.spares.Store(dir, release.Laid{Release: spare, Dir: trash})
+	return true
 }
 
 // Spare is the tree that the install of a directory may take files from, or the zero value.
