@@ -1,9 +1,11 @@
 package intake
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"lodestar/internal/content/depot"
 	"lodestar/internal/content/digest"
 	"lodestar/internal/platform/loop"
 	"lodestar/internal/protocol/message"
@@ -48,5 +50,36 @@ func TestAnUrgentPatchHasRoomAfterAnEarlyOneHasJoinedTheRoutineOnes(t *testing.T
 	}
 	if in.applying[use{}] = (task{priority: message.Urgent}); in.hasRoom(task{priority: message.Urgent}) {
 		t.Error("urgent ones have room without end")
+	}
+}
+
+// timers is a clock that keeps what it is asked to call.
+type timers struct {
+	clock
+	due map[time.Duration][]func()
+}
+
+func (t *timers) After(wait time.Duration, call func()) loop.Timer {
+	t.due[wait] = append(t.due[wait], call)
+	return nil
+}
+
+func TestOnlyAPatchThatIsStillBeingAppliedIsAnnounced(t *testing.T) {
+	var announced []digest.Short
+	l := &timers{due: map[time.Duration][]func(){}}
+	in := &Intake{loop: l, alarm: loop.NewAlarm(l, func() {}), applying: map[use]task{}, arriving: map[use]*arrival{}}
+	in.OnApply = func(target digest.Short) { announced = append(announced, target) }
+	ends := map[digest.Short]func(error){}
+	begin := func(patch message.Patch, _ depot.PieceReader, done func(error)) { ends[patch.Target] = done }
+	const brief, long = 1, 2
+	for _, target := range []digest.Short{brief, long} {
+		in.apply(task{Patch: message.Patch{Target: target}}, begin, func(message.Patch, error) {})
+	}
+	ends[brief](nil)
+	for _, call := range l.due[longApply] {
+		call()
+	}
+	if !slices.Equal(announced, []digest.Short{long}) {
+		t.Errorf("machines are told to expect %v", announced)
 	}
 }
