@@ -30,17 +30,17 @@ The run of 20,000 had 2,000 relays and 20 apps, at 959a8cc8. Times are in second
 | A backup | 3.5, once, of 238 MB | |
 | The largest replica | 11.1 GB | 16 GB |
 
-**That run's last check did not end.** Two and a half minutes after the overload, 3 of the 320,002 rows of sites in contact still waited for one routine release, with the ground idle. The others ran what was wanted. All three were of one deploy to five sites, and another release of that app was being sent ahead to the two that were looked at. Whether the stand-in or the ground is at fault is not known: the computer ran out of memory under a second reading of the whole status, and the run's own list of wrong answers was lost with it. The runs below ended with every row checked.
+**That run's last check did not end.** Two and a half minutes after the overload, 3 of the 320,002 rows of sites in contact still waited for one routine release, with the ground idle. The others ran what was wanted. All three were of one deploy to five sites, and another release of that app was being sent ahead to the two that were looked at. Whether the stand-in or the ground is at fault is not known: the computer ran out of memory under a second reading of the whole status, and the run's own list of wrong answers was lost with it. Two smaller overloads, of 200 and 600 sites, did not repeat it. The runs of 40,000 sites and of 20 hubs ended with every row checked.
 
 With few apps, 40,000 sites hold too:
 
-| Seconds | 40 hubs, 2 apps, at 646d4011 | 4,000 relays, 1 app |
-|---|--:|--:|
-| Samples | 1 | 1 |
-| A release to all: saved; shown | 7.6; 39 | 7.7; 44 |
-| An urgent rollback during it | 5.6 | 5.1 |
-| The same as the leader is killed | 2.5 | |
-| The largest replica, GB | 4.9 | 7.0 |
+| Seconds | 40 hubs, 2 apps, at 646d4011 | 4,000 relays, 1 app | 4,000 relays, 3 apps, at 222630f2 |
+|---|--:|--:|--:|
+| Samples | 1 | 1 | 3 |
+| A release to all: saved; shown | 7.6; 39 | 7.7; 44 | 6.0 and 10.6; 52 and 62 |
+| An urgent rollback during it | 5.6 | 5.1 | 4.9 and 8.4 |
+| The same as the leader is killed | 2.5 | | |
+| The largest replica, GB | 4.9 | 7.0 | 8.9 |
 
 With 20 hubs for 20,000 sites of three apps, *early*, a release was shown in 19 s, and 14 s after the trunks' return, once each. A million rows were not tried, since three such replicas and the stand-in do not fit in 64 GB.
 
