@@ -44,6 +44,7 @@ To learn the design, begin with [custody](custody-by-state.md), [scheduling](sch
 - [The base that makes a release run soonest](soonest-base.md)
 - [After a planned absence](silent-windows.md)
 - [Sending ahead](sending-ahead.md)
+- [Sending builds ahead](sending-builds-ahead.md)
 - [Asking for contact time](asking-for-time.md)
 - [A relay in front of a site](site-relays.md)
 - [Hedging on a full contact](hedging-ahead.md)

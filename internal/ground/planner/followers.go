@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"lodestar/api"
-	"lodestar/internal/content/depot"
 	"lodestar/internal/content/digest"
 )
 
@@ -49,7 +48,7 @@ func (s *scout) follower(prospect Prospect, earlier []digest.Sum, allowed int64)
 		return lead{}, false
 	}
 	l.steps = nil
-	switch e := s.answer(keyOf(depot.Order{Target: l.Release, Base: base, Format: s.pair.Format, KeyFor: s.keyFor})); {
+	switch e := s.answer(keyOf(s.orderOf(l, base))); {
 	case e == nil:
 		l.hindrance = s.orderFor(l, base, allowed)
 	case e.From != base.Short() || !s.usable(e):

@@ -34,6 +34,8 @@ type recalledAhead struct {
 	patches    int
 	// following are the bytes of followers, and bytes those of other leads. Each kind has an allowance.
 	bytes, following int64
+	// before are the patches that were being sent when that generation came. Their bytes belong to the count that it ended.
+	before []*edge
 }
 
 func planAhead(w *planning) {
@@ -43,7 +45,7 @@ func planAhead(w *planning) {
 		return
 	}
 	if count := len(one.Intents); count > 0 && one.Intents[count-1].Generation != one.recalled.generation {
-		one.recalled = recalledAhead{generation: one.Intents[count-1].Generation}
+		one.recalled = recalledAhead{generation: one.Intents[count-1].Generation, before: one.ahead}
 	}
 	leads := make([]lead, len(one.prospects))
 	s.spent = one.recalled.bytes
@@ -161,10 +163,14 @@ func (s *scout) stepsFor(l lead) ([]*edge, api.Hindrance) {
 		return nil, ""
 	}
 	steps := s.cheapest(l.Release.Short())
-	travelling := len(steps) > 0 && !slices.ContainsFunc(steps, func(e *edge) bool { return !one.travels(e) })
-	if !travelling && !s.serves(steps, installs) {
+	if !one.allTravel(steps) && !s.serves(steps, installs) {
+		// Another cluster's first install may be smaller than this one's own patch, and that may have had no use for its base.
 		steps = nil
+		if e := s.answer(keyOf(s.orderOf(l, base))); e != nil && s.usable(e) {
+			steps = []*edge{e}
+		}
 	}
+	travelling := one.allTravel(steps)
 	allowed := allowance(l.Prospect) - s.spent - s.sent(l.steps)
 	if l.Named == 0 && one.recalled.patches+len(s.begun(l.steps)) >= mostAhead {
 		allowed = 0
@@ -180,6 +186,14 @@ func (s *scout) stepsFor(l lead) ([]*edge, api.Hindrance) {
 		s.orderFor(l, base, min(allowed, int64(cost*(1-mergeGain)/unsentCost(1))))
 	}
 	return steps, ""
+}
+
+func (one *pair) allTravel(steps []*edge) bool {
+	return len(steps) > 0 && !slices.ContainsFunc(steps, func(e *edge) bool { return !one.travels(e) })
+}
+
+func (s *scout) orderOf(l lead, base digest.Sum) depot.Order {
+	return depot.Order{Target: l.Release, Base: base, Format: s.pair.Format, KeyFor: s.keyFor}
 }
 
 // serves reports whether some patches from the catalogue are worth beginning to send ahead.
@@ -199,7 +213,7 @@ func (s *scout) orderFor(l lead, base digest.Sum, most int64) api.Hindrance {
 		return api.AheadUnmade
 	}
 	t := task{
-		order: depot.Order{Target: l.Release, Base: base, Format: s.pair.Format, KeyFor: s.keyFor},
+		order: s.orderOf(l, base),
 		work:  s.gaps.between(base, l.Release), born: time.UnixMilli(s.born(l.Release)), unasked: true,
 	}
 	if l.Named != 0 {
@@ -239,7 +253,9 @@ func (s *scout) begun(steps []*edge) (begun []*edge) {
 // sent is how much of some patches has left the ground.
 func (s *scout) sent(steps []*edge) (bytes int64) {
 	for _, e := range s.begun(steps) {
-		bytes += e.Patch.Size - s.progress(e).Unsent
+		if !slices.Contains(s.pair.recalled.before, e) {
+			bytes += e.Patch.Size - s.progress(e).Unsent
+		}
 	}
 	return bytes
 }
@@ -254,7 +270,7 @@ func (s *scout) settle(leads []lead) {
 	for _, l := range one.leads {
 		for _, e := range s.begun(l.steps) {
 			switch {
-			case slices.Contains(ahead, e):
+			case slices.Contains(ahead, e), slices.Contains(one.recalled.before, e):
 			case l.follows:
 				one.recalled.following += s.sent([]*edge{e})
 			default:

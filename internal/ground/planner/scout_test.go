@@ -152,3 +152,23 @@ func TestADeployDoesNotWaitForALargerPatchThatWasToGoAhead(t *testing.T) {
 		t.Errorf("shipped %q, after building %v", r.shipped(11), r.built)
 	}
 }
+
+func TestABuildIsSentThoughAnotherClustersFirstInstallIsSmaller(t *testing.T) {
+	r := newAheadRig(t)
+	r.sizes[">b"] = 9 * mb
+	r.ship(r.demand(10, "", "b:routine"))
+	r.name("b")
+	r.mustSend(t, "a>b")
+}
+
+func TestWhatADeployRecallsDoesNotCountAgainstLaterBuilds(t *testing.T) {
+	r := newAheadRig(t)
+	r.planner.lookUp = allSent
+	r.sizes["a>p"], r.sizes["b>q"] = 150*mb, 90*mb
+	r.name("p")
+	deployed := r.demand(11, "b", "")
+	deployed.Intents[0].Generation = 2
+	r.planner.Set(deployed)
+	r.name("q")
+	r.mustSend(t, "b>q")
+}
