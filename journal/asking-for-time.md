@@ -37,3 +37,33 @@ The loop only copies regions that have waiting work and a window that closes, 51
 - Preinstalled apps were urgent, and an urgent release does not wait for carried media if a link is open. The product kept its rule, and the lab was at fault: 842 MB crossed for a change of 0.1 MB. They are now routine, and 2 MB cross.
 
 ## What it gains
+Seeds 81001 to 81010, and 81001 alone for `deep-ops`, with real costs. The rule was not tuned on these. Ten draws are good to about a tenth, and an urgent p99 to one gap between windows.
+
+- **Asking:** `lab sim --grant 15m --notice 1h`. Every request is granted, up to 15 minutes a window, and applied 15 minutes later.
+- **All:** that, `rollout.hotfix: running` in every app, and `send-ahead`. Median leads are 10 minutes for a quarter of apps and for urgent deploys, 3 hours for 45%, and 18 hours for the rest. A third of builds are never deployed.
+
+Lateness is past the floor of the plan as granted, less what relays' faults force. Ratios are to release 3.1 on the same draws, by its own cost model, so they include this release's other changes. Goals are in brackets.
+
+| | `day-small` | `ack-loss` | `storm` | `rush` | `eclipse` | `deep-ops` |
+|---|--:|--:|--:|--:|--:|--:|
+| **Mean:** 3.1, minutes | 29.2 | 42.0 | 25.3 | 30.7 | 77.6 | 22.4 |
+| Ops and plan unchanged | 0.98 | | | | | |
+| Asking | 0.51 (0.5) | 0.58 (0.75) | 0.54 (0.55) | **0.89** (0.6) | 0.20 (0.55) | 0.61 (0.85) |
+| All | **0.35** (0.3) | **0.65** (0.55) | 0.39 (0.38) | **0.79** (0.45) | 0.16 (0.5) | |
+| **Urgent p99:** 3.1, minutes | 305 | 405 | 268 | 355 | 306 | 366 |
+| Asking | 18 | 240 | 202 | 355 | 6 | 36 |
+| All | 14 | 217 | 21 | 227 | 4 | |
+| **Whole wait:** 3.1, minutes | 345 | 317 | 455 | 393 | 2,593 | 218 |
+| Asking | 318 | 293 | 430 | 364 | 2,523 | 197 |
+| All | 314 | 297 | 427 | 360 | 2,521 | |
+| **Contact time,** asking | +7.1% | +18.4% | +5.2% | +6.2% | +4.4% | +6.2% |
+| **Link bytes,** asking | 0.98 | 1.05 | 0.99 | 0.98 | 1.24 | 0.96 |
+| All | **1.70** (1.5) | 1.15 | 1.48 | 1.52 | 1.80 (1.9) | |
+
+The empty cells, and sending ahead with asking but no hotfixes, were not played, for want of processors.
+
+## What stands in the way
+- **`rush` misses by far,** and was not traced. It wipes loaded relays and kills nodes as windows open, and a booking counts on a relay until it hears otherwise. It spends only half of the 12% of contact time that the goal allows, so a larger doubtful part is the first thing to try.
+- **`storm` gave 0.70 on seeds 71001 to 71008.** In three of those draws, the latest pairs followed failed passes or a site that was not heard. The ground presumes such bytes delivered, and so probably asks for too little. In one, a longer window gave 19 pairs an earlier floor that left them eight minutes, which they missed.
+- **`ack-loss` is later with all than with asking alone,** 0.65 against 0.58. That is within the noise, and was not traced.
+- **A refusal is not remembered.** A window that has had all that the provider grants is asked for again, and may hide a later one that would help.

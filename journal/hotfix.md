@@ -59,3 +59,5 @@ Three of the 160 draws with an urgent second broke my rule that a hotfix brings 
 | While any target has yet to report the release | Chosen |
 
 A deploy counts as a change of settings if its release is the one that some target was sent last. [Asking for contact time](asking-for-time.md#what-it-gains) has the figures.
+
+A tester found that `rollback --to` then first started a release that it had gone back past, since a hotfix passes over only the latest deploy. Such a rollback now gets none unless it asks.

@@ -40,5 +40,6 @@ func TestAnAppsFileChoosesHotfixesForUrgentRollbacksAndSettings(t *testing.T) {
 	saves("apply --priority urgent -f "+file("new", "ajar", "running"), true)
 
 	saves("rollback hello --cluster moon --to last-good --dry-run", false) // which would be refused with one
+	saves("rollback hello --cluster moon --to 2 --dry-run", false)
 	s.run("rollback hello --cluster moon", 0, "hotfix, as generation 7", "Saved generation 8")
 }

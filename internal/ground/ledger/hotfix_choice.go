@@ -16,6 +16,10 @@ func WantsHotfix(l *Ledger, caller api.Caller, submit Submit, now int64) bool {
 	if submission.Hotfix != nil || submission.EffectivePriority() != message.Urgent || submission.BreakFreeze && submission.Action == api.Deploy {
 		return false
 	}
+	// A rollback's hotfix passes over only the latest deploy, so it could start one that To has gone back past.
+	if submission.To != 0 {
+		return false
+	}
 	clusters, _ := l.Targets(submission) // Draft refuses it
 	chosen := slices.ContainsFunc(clusters, func(cluster string) bool {
 		pair := l.Pair(cluster, submission.App)

@@ -62,7 +62,7 @@ var appKeys = map[string]string{
 	"spec.rollout.deadline":       "How long each has to become healthy; default `5m`.",
 	"spec.rollout.probation":      "How long a generation must run before it is the last good one, and opens a wave; default none.\n\nMeanwhile three exits, ill health for `deadline`, or a rule under `failIf` fails it.",
 	"spec.rollout.failIf":         "Rules in PromQL's syntax on the metrics under `metrics.keep`, such as `rate(errors_total[5m]) > 1`. Any that holds on probation fails the generation.",
-	"spec.rollout.hotfix":         "`running` gives `--hotfix running` to each urgent rollback, and each urgent deploy that changes only settings, if it would wait for bytes. The default is `never`.",
+	"spec.rollout.hotfix":         "`running` gives `--hotfix running` to each urgent rollback that names no generation, and each urgent deploy that changes only settings, if it would wait for bytes. The default is `never`.",
 	"spec.rollout.sendAhead":      "`idle` (the default) sends the release to the app's other clusters in idle time, unreadable until it is deployed there. `never` does not.",
 	"spec.rollout.onFailure":      "`revert` (the default), or `hold`, which leaves the instances as they are.",
 
