@@ -47,7 +47,8 @@ Lateness is past the floor of the plan as granted, less what relays' faults forc
 | | `day-small` | `ack-loss` | `storm` | `rush` | `eclipse` | `deep-ops` |
 |---|--:|--:|--:|--:|--:|--:|
 | **Mean:** 3.1, minutes | 29.2 | 42.0 | 25.3 | 30.7 | 77.6 | 22.4 |
-| Ops and plan unchanged | 0.98 | | | | | |
+| Ops and plan unchanged | 0.98 | | 1.03 | 1.01 | 1.04 | |
+| Sending ahead alone, on another commit | | | **0.81** (0.7) | **0.85** (0.7) | 0.84 (1.05) | |
 | Asking | 0.51 (0.5) | 0.58 (0.75) | 0.54 (0.55) | **0.89** (0.6) | 0.20 (0.55) | 0.61 (0.85) |
 | All | **0.35** (0.3) | **0.65** (0.55) | 0.39 (0.38) | **0.79** (0.45) | 0.16 (0.5) | |
 | **Urgent p99:** 3.1, minutes | 305 | 405 | 268 | 355 | 306 | 366 |
@@ -60,7 +61,7 @@ Lateness is past the floor of the plan as granted, less what relays' faults forc
 | **Link bytes,** asking | 0.98 | 1.05 | 0.99 | 0.98 | 1.24 | 0.96 |
 | All | **1.70** (1.5) | 1.15 | 1.48 | 1.52 | 1.80 (1.9) | |
 
-The empty cells, and sending ahead with asking but no hotfixes, were not played, for want of processors.
+On seeds 82001 to 82010, `day-small` gave 1.07 unchanged, and 0.80 with sending ahead alone. The empty cells, and sending ahead with asking but no hotfixes, were not played, for want of processors.
 
 ## What stands in the way
 - **`rush` misses by far,** and was not traced. It wipes loaded relays and kills nodes as windows open, and a booking counts on a relay until it hears otherwise. It spends only half of the 12% of contact time that the goal allows, so a larger doubtful part is the first thing to try.
