@@ -42,3 +42,7 @@ At the slow efforts, each unit is kept in a file as it is finished, with a check
 ## Not done
 
 A build still runs in the replica's own process. Its units take memory from a budget, or go to disk, but nothing stops a mistake in those estimates from ending the replica. A child process would, and needs a way to read the chunk store.
+
+## The figure that this outdates
+
+With 3.0, three replicas on machines of two cores made the patches for 72 first installs of 400 kB. Three bursts took 30 to 33 s with no builders, 18 to 20 s with three, and 20 to 21 s with six. The replicas were 82 to 96% busy throughout, since they checked every patch.

@@ -49,6 +49,20 @@ Each still passes the seeds or the record that it concerns, and none showed a bu
 | A twin after a lower count of machines | Now an ordinary test |
 | Nothing is added to a saved change; earlier code alone is refused; a stuck upgrade of a job | They lost their subjects to the design, and each has a test of the new rule |
 
+## With the work on speed, scale and keys
+
+A second reader read these 17 changes, and ran none. Ten were accepted with no reserve. The others:
+
+| Test | Now | Verdict |
+|---|---|---|
+| The naive model's `judgeCancel` | Allows one more refusal, behind a staged generation | It follows the manual's new rule |
+| The fault run's P97 and P202 | Take a loss anywhere in the site; excuse the last words on a full disk | Looser, for [sound reasons](fault-runs.md) |
+| The test of metrics without a token | Asks the guard itself, with other computers' addresses | Narrower: it would pass if a node stopped using the guard |
+| `misreported`, in `lab/usage` | Allows an unknown row after a restore and a loss, with an alert | Looser; the reason holds |
+| `starting` and `judgeReturn`, in `way_back_test.go` | Allow a machine to restart what a power cut ended, and an overdue staged rollback to count or not | No earlier check is lost |
+| Comparing a fleet file, in `lab/sim` | Ignores the signing policy while the simulated ground is stolen | The reason holds |
+| Which machines expect a release | Lost its case of a small release | Against, until `TestOnlyAPatchThatIsStillBeingAppliedIsAnnounced` was added |
+
 ## The promises
 
 Of the promises themselves only that on Files changed, and it is stronger. The limits on gateways' clocks and on late writes to Kubernetes are narrower, and that on Linux 5.12 is gone. The new limits were known issues of 3.1, and [another review](impossible-rows.md) weighed them. It called the window a bug; an app that serves now keeps it.
