@@ -76,3 +76,14 @@ To bound the gain, we ran four fresh seeds each of `day-small` and `ack-loss` wi
 The weather gives only a mean run length. Our emulator lets the chain advance while a link is idle, as a real fade does, and that is what makes spaced copies work.
 If it advanced only with traffic, a lone 1 kB bundle on the 3% link would be 12 hours late at p99 by the link's repair alone, in place of 0.5 s; 200 kB and 5 MB would not change.
 Whole scenarios barely notice, since custody repeats small bundles and other traffic moves the chain. With it frozen, mean lateness on `day-small`, four fresh seeds of it and `ack-loss` moved by -4.2 to +1.6 minutes.
+
+## The end of a transfer on a trunk
+
+[On many machines](where-the-time-goes.md), three relays of five had all but a few pieces of a release, and then waited 25 to 95 s on an idle link with no delay. The ground's computer had dropped 16,569 datagrams for want of buffer. A planned link marks its tail with one status, and the receiver reports holes twice. If those are lost, the next timer is the lazy acknowledgement's, at a minute. That this was the cause there is inferred from the times: the run was not repeated.
+
+The tail is now said again, as a question, after 1, 1, 2, 2, 4 s and so on. That is only on a link of under a second's delay with over 128 KiB unacknowledged, so small notices cause none. IP links have their own probes.
+
+| 20 pieces at 1 Gbit/s, 10% lost in bursts of 30; 200 simulated trials | Median | 90% | 99% | Worst |
+|---|--:|--:|--:|--:|
+| One tail | 0.3 s | 5.6 s | 65 s | 70 s |
+| Repeated | 0.3 s | 1.8 s | 2.8 s | 3.8 s |

@@ -11,6 +11,8 @@ import (
 const (
 	// answerSlack is added to the time that an acknowledgement should take.
 	answerSlack = 10 * time.Second
+	// A tail is repeated mostTails times, over half a minute, for more than worthAsking bytes.
+	mostTails, worthAsking = 8, 128 << 10
 )
 
 // ignoredAfter is how many answers in a row a peer that is heard must fail to give.
@@ -47,7 +49,9 @@ type feedback struct {
 	patience time.Duration // doubles with each unanswered probe
 	bareSent bool          // since the last tail
 	// tailAt is when a status shows the receiver where the bare blocks ended.
-	tailAt  time.Duration
+	tailAt time.Duration
+	// tails counts those statuses, since the last bare block.
+	tails   int
 	hurried bool // an urgent block has gone bare since the last poll
 }
 
@@ -135,7 +139,22 @@ func (s *sender) expectAck(m mark) {
 func (s *sender) wentIdle() {
 	if s.bareSent {
 		s.bareSent, s.tailAt = false, s.free+s.lead()+2*quickAck(s.window.Delay)
+		s.tails = 0
 		s.probing.Within(s.tailAt - s.loop.Elapsed())
+	}
+}
+
+// sendTail is repeated, and then asks for an answer, while much is unacknowledged on a link with next to no
+// delay. If the first or its answer is lost, the last pieces would otherwise wait a minute for a lazyAck.
+func (s *sender) sendTail(now time.Duration) {
+	s.tailAt = 0
+	if !s.idle() {
+		return
+	}
+	s.probe(s.tails > 0)
+	if s.flow == nil && s.window.Delay < time.Second && s.inFlight > worthAsking && s.tails < mostTails {
+		s.tailAt = now + time.Second<<(s.tails/2) + s.timing.Jitter
+		s.tails++
 	}
 }
 
@@ -146,10 +165,7 @@ func (s *sender) probeIfDue() {
 		return
 	}
 	if s.tailAt != 0 && now >= s.tailAt {
-		s.tailAt = 0
-		if s.idle() {
-			s.probe(false)
-		}
+		s.sendTail(now)
 	}
 	if s.due != 0 && now >= s.due {
 		s.due, s.overdue = 0, true
