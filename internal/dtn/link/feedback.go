@@ -146,7 +146,7 @@ func (s *sender) wentIdle() {
 
 // sendTail is repeated, and then asks for an answer, while much is unacknowledged on a link with next to no
 // delay. If the first or its answer is lost, the last pieces would otherwise wait a minute for a lazyAck.
-func (s *sender) sendTail(now time.Duration) {
+func sendTail(s *sender, now time.Duration) {
 	s.tailAt = 0
 	if !s.idle() {
 		return
@@ -165,7 +165,7 @@ func (s *sender) probeIfDue() {
 		return
 	}
 	if s.tailAt != 0 && now >= s.tailAt {
-		s.sendTail(now)
+		sendTail(s, now)
 	}
 	if s.due != 0 && now >= s.due {
 		s.due, s.overdue = 0, true
