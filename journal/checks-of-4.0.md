@@ -42,3 +42,22 @@ A soak of 80 minutes on edecc83c, before any rule, had 254 releases and no fault
 Two testers, who wrote none of the code, used the rules together on real processes, and made 15 finds. Ten came from this release's own changes, and seven of those from [repeats](a-change-is-fixed.md). What is not fixed is in the known issues. Neither tried Kubernetes, sign-on, Landlock, gateways or wrong clocks.
 
 The last three fixes, of undone commits, came after the fault run and the cases, and had no tester.
+
+## After the work on speed, scale and keys
+
+**CI** had failed on `TestOnlyTheBytesThatWerePackedAreDeleted`, whose fix was held back with three others. They are in. A rehearsal at 2d9a7fe2, beside all the developers and at a load of up to 189, failed in three ways: the simulator's new check of builds met a run with none, its new check of fleet files met a stolen ground, and the manual's seed took over four minutes under the race detector. The first two were the lab's faults and are fixed, and the manual replays a shorter seed. bca2fe65 passed in 1,009 s.
+
+**2,000 fresh seeds** from 91100000, on 39cb2c5d, had seven failures. Three were the product's and one the lab's, and are fixed. [Three look like gaps in the checker](widest-seeds.md#six-fresh-seeds-whose-checker-lacks-a-case).
+
+**A soak** of 80 minutes on 39cb2c5d had 255 releases and no fault.
+
+**The shared cases,** on 3d24bb76 with `JOBS=14`, in all folders but `scale`, `backlog` and `wanted`, and beside that second rehearsal: 653 passed and 14 failed. Those of `sizes`, and the three on bearers, platforms and slow disks that had failed, pass.
+
+| Cases | Cause |
+|---|---|
+| The five that must fail | As above |
+| Five that upgrade 2.0 straight to this release, or wait for level 3 | [They lose their subject](only-the-release-before.md#shared-cases-that-lose-their-subject). The adapted copies were not run again |
+| `paths/firefox-trusts-the-ground` | `certutil` is not installed. So the limited authority has not been tried in a browser |
+| `roles/alert-of-a-halted-group-names-no-hidden-app`, `verdicts/cancel-starts-nothing-new` and `dead-canary-opens-no-wave` | Their set-ups failed at a load of about 100, and are not traced. They then passed seven, one and one further runs |
+
+**Two testers** had about 40 and 30 minutes, and made six finds. All came from this work, and all are fixed: two of archives cut to one processor, a rollback on a full disk, a chosen hotfix under `--to`, a label that a directory undid, and a build that was never sent ahead. Three fault runs of theirs, with 1,661 commands and 203 faults, broke nothing. They did not try Kubernetes, signed apps, the console, paid links, throttled disks or a decoder that answers wrongly. The change to the link's tail came after them, the cases and the fault run.

@@ -4,7 +4,7 @@ Each row has the last figure, and links to its method. A goal that is not here w
 
 ## 4.0
 
-Only the work on known losses and wrong answers has been attempted so far.
+**Not begun:** patches in parts, a middle effort, releases of 300 GB; carriers; the plan stored by link, a budget for status, a flat cost for each machine of a rollout; tickets and rotation; stacks.
 
 | Goal | Result | What holds it |
 |---|---|---|
@@ -13,6 +13,14 @@ Only the work on known losses and wrong answers has been attempted so far.
 | `ledger/ties` | Not cut out | It needs `Step` and `Pair` moved out of the ledger first |
 | Each rule is drawn by the seeds, and judged by the fault run | Rule 2 has neither. Rules 3 and 6 have no rule of their own in the fault run | Not built yet |
 | No decision matches English | The ground still reads a note's words in three places, and so does part of the lab | Not built yet |
+| Each new feature has its draws, and its rule in the fault run | Sending ahead and asking for time have both, and a fleet file has draws. Builders' checks, lending, known layers and admission have neither | Not built yet |
+| A delivery within twice the hardware's limit | [Four to ten times](where-the-time-goes.md#what-stands-in-the-way-of-twice-the-limit) | The stages do not overlap, and a machine lays files out only once it has them all |
+| A build cannot end its replica; a finished patch is made again sooner | [Builds run in the replica's process](builders-add-up.md), and only unfinished ones begin again | Not built yet |
+| An urgent deploy within 5 s on slow disks | [4.4, 5.5 and 4.7 s](slow-disks.md) at worst | |
+| Real costs add 15% to `ack-loss` and `deep-ops` | [16% and 19%](lending.md) | One program's lanes are not lent |
+| Lateness with builds sent ahead, 0.7 | [0.80 to 0.85](sending-builds-ahead.md), with up to 1.6 times the bytes | |
+| Lateness with grants, 0.6 on `rush` | [0.89](asking-for-time.md#what-it-gains) | Not traced |
+| 40,000 sites of 25 apps | [20,000 of 20, and 40,000 of three](twenty-thousand-sites.md#where-it-stands). Urgent work waits 2 to 36 s, where the aims are 0.5 to 5 | The leader's one loop, on which a release to all is one decision |
 
 ## 3.0
 
