@@ -60,4 +60,6 @@ The last three fixes, of undone commits, came after the fault run and the cases,
 | `paths/firefox-trusts-the-ground` | `certutil` is not installed. So the limited authority has not been tried in a browser |
 | `roles/alert-of-a-halted-group-names-no-hidden-app`, `verdicts/cancel-starts-nothing-new` and `dead-canary-opens-no-wave` | Their set-ups failed at a load of about 100, and are not traced. They then passed seven, one and one further runs |
 
+**The fault run,** on bca2fe65 with `--jobs 11` and the fresh seed 439353, had 25,624 operations and 3,745 faults. 117 promises held, and **one broke.** The replaced rules of P97 and P202 held, and so did `released`. The plants were not run. In `crashes`, one hold of the crew's has two audit entries (P116). The command line repeated it for three seconds while no controller would answer. The leader took one attempt at 46:09 and another at 48:29, in fleet time. By the code, an attempt that is recorded and then loses its leader is answered as "not the leader", and a crew's command has no id by which its repeat could be known. That code is unchanged since the last run. **It is not fixed:** it needs a request id for every verb.
+
 **Two testers** had about 40 and 30 minutes, and made six finds. All came from this work, and all are fixed: two of archives cut to one processor, a rollback on a full disk, a chosen hotfix under `--to`, a label that a directory undid, and a build that was never sent ahead. Three fault runs of theirs, with 1,661 commands and 203 faults, broke nothing. They did not try Kubernetes, signed apps, the console, paid links, throttled disks or a decoder that answers wrongly. The change to the link's tail came after them, the cases and the fault run.
