@@ -1,0 +1,86 @@
+# Real sizes, timed against release 3.1
+
+**The question.** How much sooner does 3d24bb76 deliver real software than 2b1b8942, release 3.1, and what sets each wait now?
+
+**The answer.** Installs take 0.51 of the time and upgrades 0.92, where the targets were 0.35 and 0.45. Of the targets measured here, only the edit of an image's large layer is met, and barely. Two rows are slower, and one sends 6.4% more bytes.
+
+## Method
+
+`fullsize env image java go weights` gives each workload a fresh fleet of real processes: three ground replicas, a relay, three controllers and one machine, on links that are always open at 1 Gbit/s. A time runs from `deploy` until the release is shown running with the right hash of a changed file, less the second of `minHealthy`. The workloads ran one at a time, since all nodes share a disk.
+
+- **The machine** ran nothing else. Everything was held to eight cores of an AMD EPYC (`taskset -c 0-7`). SHA-256 ran at 1.6 GB/s on one core, and synced writes at 2.1 to 2.4 GB/s.
+- **The commits** were built with `CGO_ENABLED=0` and ran alternately, the old one first, three times each, with `BENCH_PEERS=none` and no warm-up.
+- **The new commit has only two timed runs of `java`, `go` and `weights`.** The time allowed for the whole measurement ended in its third run, while the patch of `java quick` was being made. No deploy failed. The median of two runs is their mean.
+- **The peers** (rsync, zstd and a registry) ran once, on the same cores, in an earlier run of the new commit that also fetched the packages. That run's times are in the last column, and in no ratio. The peers sync nothing, keep one copy, and have their link's time computed.
+- **Not measured here:** `best`, `burst` and installs at 100 Mbit/s.
+
+| Workload | Size | What changes |
+|---|--:|---|
+| `env` | 1,200 MB | Python with PyTorch. Three files are edited, then six packages are upgraded |
+| `image` | 378 MB, gzipped | The same files as a layer. A small top layer changes, then three files of the large one |
+| `java` | 497 MB | Spark, 4.1.1 to 4.1.2 |
+| `go` | 265 MB | Traefik, 3.6.9 to 3.6.12 |
+| `weights` | 501 MB | A float32 RoBERTa. Its fine-tune is synthetic: the low 16 bits of each number are drawn anew |
+
+## Results
+
+Times are seconds, in the order of the runs, and ratios are of medians. Each commit sent the same bytes in all its timed runs.
+
+| Step | Old | New | New over old | Bytes | Quickest peer | New over peer | New, with the peers |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| env install | 16.6, 18.2, 19.7 | 18.4, 14.5, 14.6 | 0.80 | 302,782,862 | 4.8, zstd | 3.04 | 17.1 |
+| env edit | 3.2, 2.2, 2.4 | 2.9, 2.7, 3.1 | 1.21 | 114 | 3.3, rsync | 0.88 | 4.8 |
+| env upgrade | 16.4, 13.0, 18.5 | 15.4, 17.5, 15.7 | 0.96 | 64,183,586 | 12.9, zstd | 1.22 | 17.4 |
+| image install | 29.7, 26.7, 26.9 | 18.6, 16.3, 17.3 | 0.64 | 304,701,802 | 9.5, registry | 1.82 | 16.8 |
+| image top | 11.3, 11.1, 11.7 | 1.8, 1.9, 2.8 | 0.17 | 479 | 0.1, registry | 19 | 1.8 |
+| image edit | 15.6, 15.1, 15.0 | 7.5, 5.9, 6.0 | 0.40 | 626 | 9.4, registry | 0.64 | 7.7 |
+| java install | 56.5, 46.9, 59.9 | 9.4, 8.3, - | 0.16 | 448,707,001 (was 421,876,278) | 3.6, rsync and zstd | 2.46 | 8.2 |
+| java upgrade | 1.8, 1.5, 1.7 | 4.0, 2.9, - | 2.03 | 4,693,030 | 1.3, rsync | 2.65 | 2.8 |
+| go install | 5.8, 5.9, 5.6 | 5.5, 5.9, - | 0.98 | 94,347,641 | 1.0, zstd | 5.70 | 5.6 |
+| go upgrade | 6.2, 4.7, 4.6 | 4.4, 4.4, - | 0.94 | 59,676,997 | 3.2, zstd | 1.38 | 4.3 |
+| weights install | 27.7, 21.0, 21.7 | 10.0, 9.7, - | 0.45 | 414,949,965 (was 414,126,576) | 3.7, rsync and zstd | 2.66 | 9.1 |
+| weights upgrade | 23.3, 24.0, 24.4 | 9.5, 9.4, - | 0.39 | 263,810,231 (was 273,360,745) | 8.2, zstd | 1.15 | 9.1 |
+
+Times were printed to a tenth of a second, so the ratio of `image top` to the registry is only a rough one.
+
+| | Over 2b1b8942 | Target | Over the quickest peer | Target |
+|---|--:|--:|--:|--:|
+| Five installs, geometric mean | 0.51 | 0.35, missed | 2.90 (2b1b8942: 5.64) | 2, missed |
+| Four upgrades, geometric mean | 0.92 | 0.45, missed | 1.50 (2b1b8942: 1.64) | 0.8, missed |
+| An image's top layer | 0.17 | 0.12, missed | | |
+| Three files of its large layer | 0.397 | 0.4, met within the noise | | |
+| Bytes of `env quick`: 258,435,346 | 1.00 | 0.8, missed | | |
+| Bytes of `java quick`: 421,865,434 | 1.00 | 0.7, missed | | |
+
+With each row's worst new run in place of its median, installs take 0.56 of the old time, and upgrades 0.98.
+
+## What got worse, or no better
+
+- **`java upgrade` takes twice as long,** 2.9 and 4.0 s against 1.5 to 1.8. Sending its 4.7 MB took 1.5 and 2.7 s, against 0.2 to 0.4. The link needs 0.04 s for them. These runs do not show the cause.
+- **`env edit` takes 1.21 times as long,** though the ranges overlap. The agent took 1.3 to 1.5 s, against 0.9 to 1.0. The run with the peers took 4.8 s in all.
+- **`java install` sends 6.4% more bytes,** past the limit of 5%. It goes at the effort `raw`, where 2b1b8942 chose `quick` and spent 31 to 40 s on making and checking it. No other row grew by over 0.2%.
+- **`env upgrade` and `go install` lie within the old range,** and `go upgrade` is 0.2 s below it. The worst `env install`, 18.4 s, is slower than the old median.
+
+## Which stage sets each wait
+
+Seconds in the new commit's timed runs, least to most, with the longest stage in bold. Each stage counts from the end of the one before, so work that overlaps an earlier stage is hidden. `send` lasts from the checked patch until applying starts, with any waiting. Reporting took 0.1 s in every run.
+
+| Step | Effort | Save | Make and check | Send | Apply | Agent |
+|---|---|--:|--:|--:|--:|--:|
+| env install | raw | **4.2-4.8** | 2.6-3.0 | 0.6-3.1 | **2.5-5.6** | 1.5-2.1 |
+| env edit | raw | **1.2-1.4** | 0.1 | 0.0 | 0.0-0.1 | **1.3-1.5** |
+| env upgrade | raw | **5.3-5.7** | 3.3-3.8 | 0.6-0.8 | 3.2-5.1 | 1.8-2.3 |
+| image install | raw | **6.1-6.5** | 1.8-2.1 | 3.1 | 1.4-3.7 | 3.5-3.8 |
+| image top | raw | 0.5-0.7 | 0.0-0.1 | 0.3-0.4 | 0.0-0.1 | **0.7-1.3** |
+| image edit | raw | **3.4-3.5** | 0.0 | 0.0 | 0.0 | 2.3-3.9 |
+| java install | raw | 1.6-1.7 | 1.3-1.5 | **3.8-5.0** | 0.0-1.8 | 0.3-0.6 |
+| java upgrade | raw | 0.5 | 0.2 | **1.5-2.7** | 0.1 | 0.4 |
+| go install | raw | 1.1 | 0.7-0.8 | **2.4-2.8** | 0.8 | 0.4-0.5 |
+| go upgrade | raw | 1.1-1.2 | **1.3** | 0.5 | 1.0 | 0.3 |
+| weights install | raw | 1.5-1.9 | 1.6-1.9 | **3.1-6.0** | 0.3-2.2 | 0.4-0.6 |
+| weights upgrade | rough | 1.9-2.3 | 2.1-2.3 | **3.1-4.2** | 0.7-1.1 | 0.5-0.6 |
+
+- **For `env` and `image`, saving is the longest stage or close to it,** though the images' gains came mostly from there: it took 10 to 14 s at 2b1b8942.
+- **For `java`, `weights` and the install of `go`, sending is.** The link alone needs 3.6 s for the install of `java`, 3.3 s for that of `weights`, and 0.8 s for that of `go`.
+- **The three large gains outside images came with a quicker effort.** 2b1b8942 chose `quick` for the installs of `java` and `weights`, and `best` for the upgrade of `weights`, which now also sends 3.5% fewer bytes.
+- **Sending is not the whole gap.** In every install, saving and making together already take at least 0.8 of the quickest peer's whole delivery.
