@@ -79,7 +79,7 @@ Whole scenarios barely notice, since custody repeats small bundles and other tra
 
 ## The end of a transfer on a trunk
 
-[On many machines](where-the-time-goes.md), three relays of five had all but a few pieces of a release, and then waited 25 to 95 s on an idle link with no delay. The ground's computer had dropped 16,569 datagrams for want of buffer. A planned link marks its tail with one status, and the receiver reports holes twice. If those are lost, the next timer is the lazy acknowledgement's, at a minute. That this was the cause there is inferred from the times: the run was not repeated.
+[On many machines](where-the-time-goes.md), three relays of five had all but a few pieces of a release, and then waited 25 to 95 s on an idle link with no delay. The ground's computer had dropped 16,569 datagrams for want of buffer. A planned link marks its tail with one status, and the receiver reports holes twice. If those are lost, the next timer is the lazy acknowledgement's, at a minute. We inferred from the times that this was the cause there, but it is not the whole of it. In [one more run](where-the-time-goes.md#fifteen-sites-again-with-the-tail-repeated), on other machines and with the change below, six sites of 15 still waited 47 to 163 s.
 
 The tail is now said again, as a question, after 1, 1, 2, 2, 4 s and so on. That is only on a link of under a second's delay with over 128 KiB unacknowledged, so small notices cause none. IP links have their own probes.
 

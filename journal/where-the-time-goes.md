@@ -107,3 +107,35 @@ That would be 52, 14 and 3.8 s. The figures are the newer program's.
 2. **No byte leaves until the release is saved and its patch is whole.** That took 24.6, 16.2 and 3.2 s, and 16.6, 14.1 and 1.7 s in the quieter run of the older program. For the upgrade, either is all of twice the limit.
 3. **A machine prepares a release's files only once it has all of it, on its one core.** The median was 8.4, 9.1 and 8.0 s, where hashing the release takes it 0.8 s. For the edit, that alone is twice the aim.
 4. **Machines are behind their site.** Even with no stall, the middle one started 24 s after its site had the install, and 21 s after it had the upgrade, when it still lacked three quarters of its bytes. It computed for 17.7 s in that upgrade, which is over the aim however well the stages overlap. We did not measure how much of that is the tunnels'.
+
+## Fifteen sites again, with the tail repeated
+With the same fleet, is the stall gone now that [a link repeats its tail](link-repair.md)? **It is not: six of the 15 sites rebuilt the install 47 to 163 s after the other nine.** This is one run of bca2fe65, on 500 other computers, so it does not show whether the change made the wait better or worse. The install used up the time we had, and the upgrade and the edit were not measured.
+
+| Install, seconds from the deploy | Half | 90% | Last |
+|---|--:|--:|--:|
+| Saved | 13.6 | 13.6 | 13.6 |
+| Patch made and checked (303 MB) | 17.4 | 17.4 | 17.4 |
+| Last piece at a site | 43 | 133 | 198 |
+| Release rebuilt at a site | 43 | 139 | 206 |
+| Verified and started on a machine | 71 | 167 | 245 |
+| A site shown | 71 | 180 | **247** |
+
+| Until 90% had started, % of the time | Computing | Disk | Withheld | Idle |
+|---|--:|--:|--:|--:|
+| Client | 3 | 0 | 1 | 96 |
+| Ground | 3 | 0 | 2 | 94 |
+| Relays | 3 | 0 | 3 | 94 |
+| Controllers | 10 | 0 | 4 | 85 |
+| Machines | 16 | 0 | 2 | 82 |
+
+The ground leader's computer dropped 1,701 datagrams for a full receive buffer, and one relay's 25,157. The rest of the ground, relays and controllers dropped none. So there was loss to repair, and the run can tell that the stall is not mended.
+
+| Relays | Dropped | Late sending of about a piece to each site | Their sites rebuilt at |
+|---|--:|---|---|
+| Three | 0 | Not examined | 43 s, all nine |
+| One | 0 | 56, 58 and 134 s | 138, 138 and 139 s |
+| One, with up to 63% of its processors withheld | 25,157 | 72 and 77 s | 90, 100 and 206 s |
+
+The first late relay looks as before: all three of its sites waited for what it sent at 134 s. The second sent no more than 150 kB in any second after 77 s, and its sites finished far apart. That suggests a wait on the last hop too. **We have not found the cause of either.**
+
+The nine sites that did not stall were shown at 59 to 82 s. The last of them was the site of 200, whose machines started at 72, 76 and 81 s (half, 90%, last).
