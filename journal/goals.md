@@ -14,7 +14,9 @@ Each row has the last figure, and links to its method. A goal that is not here w
 | Each rule is drawn by the seeds, and judged by the fault run | Rule 2 has neither. Rules 3 and 6 have no rule of their own in the fault run | Not built yet |
 | No decision matches English | The ground still reads a note's words in three places, and so does part of the lab | Not built yet |
 | Each new feature has its draws, and its rule in the fault run | Sending ahead and asking for time have both, and a fleet file has draws. Builders' checks, lending, known layers and admission have neither | Not built yet |
-| A delivery within twice the hardware's limit | [Four to ten times](where-the-time-goes.md#what-stands-in-the-way-of-twice-the-limit) | The stages do not overlap, and a machine lays files out only once it has them all |
+| A delivery within twice the hardware's limit | [Seven to ten times](where-the-time-goes.md#what-stands-in-the-way-of-twice-the-limit) | The stages do not overlap, and a machine lays files out only once it has them all |
+| Installs and upgrades at 0.35 and 0.45 of 3.1's time, with no more bytes | [0.51 and 0.92](real-sizes-timed.md). Spark's install sends 6% more, its upgrade takes twice as long, and a small edit 1.2 times | Saving, and sending only a whole patch |
+| Every fresh seed passes, or has a traced cause | [14 of 2,000 fail](checks-of-4.0.md#fresh-seeds) | Not traced yet |
 | A build cannot end its replica; a finished patch is made again sooner | [Builds run in the replica's process](builders-add-up.md), and only unfinished ones begin again | Not built yet |
 | An urgent deploy within 5 s on slow disks | [4.4, 5.5 and 4.7 s](slow-disks.md) at worst | |
 | Real costs add 15% to `ack-loss` and `deep-ops` | [16% and 19%](lending.md) | One program's lanes are not lent |
