@@ -73,6 +73,8 @@ type block struct {
 	// needed is how many symbols the last repeat was for, and vain how many in a
 	// row have brought none.
 	needed, vain int
+	// neededSince is when needed last changed.
+	neededSince time.Duration
 	// start is the symbol that a repeat begins at. It is drawn, so that no symbol
 	// keeps falling in a dead stretch that comes with every window.
 	start int

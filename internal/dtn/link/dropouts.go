@@ -18,6 +18,8 @@ const (
 	dropoutCount, dropoutMemory = 100_000, 48 * time.Hour
 	// outlastTime is what a repeat is spread over.
 	outlastTime = 2 * time.Minute
+	// On a link with less than promptDelay, failures are put down to a busy computer for busyFor.
+	promptDelay, busyFor = time.Second, 30 * time.Second
 	// maxCopies bounds how often a symbol is sent in one pass.
 	maxCopies, maxDoublings = 64, 4
 )
@@ -96,14 +98,23 @@ func (s *sender) outlast(b *block, needs symbolSet) {
 	}
 }
 
+// mayBeBusy reports whether tries that have failed since some time say nothing of dropouts yet. Where answers
+// come at once, a busy computer drops several in a row, and spreading the next over minutes would idle the link.
+func mayBeBusy(s *sender, since time.Duration) bool {
+	return s.window.Delay < promptDelay && s.loop.Elapsed()-since < busyFor && s.converses(s.Now())
+}
+
 // backOff pauses for a random time if answers keep saying that nothing arrived. An
 // answer comes at the same place after each dropout, and so would each new try.
 func (s *sender) backOff(lost bool) {
 	if !lost || !s.sending() || s.flow != nil || s.window.Delay > shortDelay {
 		return
 	}
+	if s.misses == 0 {
+		s.missingSince = s.loop.Elapsed()
+	}
 	s.misses++
-	if s.misses > manyDropouts {
+	if s.misses > manyDropouts && !mayBeBusy(s, s.missingSince) {
 		s.free = max(s.free, s.loop.Elapsed()+time.Duration(s.loop.Rand().Float64()*float64(outlastTime/2)))
 	}
 }

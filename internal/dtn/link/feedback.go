@@ -152,7 +152,7 @@ func sendTail(s *sender, now time.Duration) {
 		return
 	}
 	s.probe(s.tails > 0)
-	if s.flow == nil && s.window.Delay < time.Second && s.inFlight > worthAsking && s.tails < mostTails {
+	if s.flow == nil && s.window.Delay < promptDelay && s.inFlight > worthAsking && s.tails < mostTails {
 		s.tailAt = now + time.Second<<(s.tails/2) + s.timing.Jitter
 		s.tails++
 	}

@@ -194,7 +194,10 @@ func (s *sender) requeue(b *block, missing symbolSet) {
 	b.pass, b.pending, b.gap, b.idleSent, b.copies = repeatPass, missing, 0, 0, 0
 	b.vain++
 	if missing.count() != b.needed || s.repair != Adaptive || s.repeatsAtOnce() {
-		b.needed, b.vain = missing.count(), 0
+		b.needed, b.vain, b.neededSince = missing.count(), 0, s.loop.Elapsed()
+	}
+	if mayBeBusy(s, b.neededSince) {
+		b.vain = 0
 	}
 	stuck := b.vain > 2 || b.vain > 0 && !s.converses(s.Now())
 	b.bare = s.repair == RepeatOnly || !stuck && s.sending() && s.goesBare()

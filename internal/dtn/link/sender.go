@@ -29,6 +29,8 @@ type sender struct {
 	// untold are the items that callbacks will say are lost.
 	untold []*item
 	misses int // answers that have given bundles back, since a large block arrived
+	// missingSince is when the first of those came.
+	missingSince time.Duration
 	// ignored counts the answers that were due and did not come, though the peer was
 	// heard meanwhile, since one last raised mostHeard.
 	ignored   int
