@@ -87,3 +87,20 @@ The tail is now said again, as a question, after 1, 1, 2, 2, 4 s and so on. That
 |---|--:|--:|--:|--:|
 | One tail | 0.3 s | 5.6 s | 65 s | 70 s |
 | Repeated | 0.3 s | 1.8 s | 2.8 s | 3.8 s |
+
+### Repeats that were spread over minutes
+The tail was only part of it: [a second run](where-the-time-goes.md) stalled for longer. A relay there got a trickle of a few kilobytes a second, which is what `outlast` sends. Three repeats in a row that bring nothing make a block `stuck`, and its next is spread over 2 to 32 minutes, to outlast a link that is dead for stretches. Five answers that give bundles back likewise pause the whole link for up to a minute. Where answers come at once, a busy computer causes either within a second or two. Our first test had too little loss and too few pieces to meet that.
+
+On a link of under a second's delay, such failures now count only after 30 s. These are seconds for 400 pieces at 1 Gbit/s: the median, 90% and the worst of 40 simulated trials.
+
+| Loss, in bursts of | One tail | Tails repeated | And 30 s of patience |
+|---|--:|--:|--:|
+| 10%, 30 | 1.8, 21, 77 | 1.8, 4.6, 70 | 1.7, 3.3, 5.1 |
+| 10%, 1,000 | 1.2, 7.2, 89 | 1.2, 3.8, 89 | 1.2, 3.0, 4.0 |
+| 30%, 30 | 119, 183, 243 | 109, 183, 243 | 6.9, 13, 16 |
+| 30%, 300 | 84, 195, 232 | 67, 195, 232 | 4.4, 9.5, 15 |
+| 30%, 3,000 | 2.4, 125, 141 | 2.4, 111, 128 | 2.4, 7.9, 22 |
+
+3.1 has both rules. On real processes that lost 8% in bursts of 300, one of five transfers of 40 MB took 64 s before today's work, where the others took under 8.
+
+**The question for many machines:** do 15 sites behind five relays still stall, when real computers drop the datagrams?
