@@ -62,7 +62,7 @@ The last three fixes, of undone commits, came after the fault run and the cases,
 
 **The fault run,** on bca2fe65 with `--jobs 11` and the fresh seed 439353, had 25,624 operations and 3,745 faults. 117 promises held, and **one broke.** The replaced rules of P97 and P202 held, and so did `released`. The plants were not run. In `crashes`, one hold of the crew's has two audit entries (P116). The command line repeated it for three seconds while no controller would answer. The leader took one attempt at 46:09 and another at 48:29, in fleet time. By the code, an attempt that is recorded and then loses its leader is answered as "not the leader", and a crew's command has no id by which its repeat could be known. That code is unchanged since the last run. **It is not fixed:** it needs a request id for every verb.
 
-**Two testers** had about 40 and 30 minutes, and made six finds. All came from this work, and all are fixed: two of archives cut to one processor, a rollback on a full disk, a chosen hotfix under `--to`, a label that a directory undid, and a build that was never sent ahead. Three fault runs of theirs, with 1,661 commands and 203 faults, broke nothing. They did not try Kubernetes, signed apps, the console, paid links, throttled disks or a decoder that answers wrongly. The change to the link's tail came after them, the cases and the fault run.
+**Two testers** had about 40 and 30 minutes, and made six finds. All came from this work, and all are fixed: two of archives cut to one processor, a rollback on a full disk, a chosen hotfix under `--to`, a label that a directory undid, and a build that was never sent ahead. Three fault runs of theirs, with 1,661 commands and 203 faults, broke nothing. They did not try Kubernetes, signed apps, the console, paid links, throttled disks or a decoder that answers wrongly. The two changes to the link's repair came after them, the cases and the fault run. The second also came after the fresh seeds below, and the table of lateness.
 
 ### Fresh seeds
 2,000 more from 92200000, on f332622d with today's draws, had 14 failures. **None is traced.** Twelve were played on 39cb2c5d too, and all but 92200257 fail there, so this work did not cause them. `lodestar lab sim --draw 1 --seed N` replays one.

@@ -104,3 +104,5 @@ On a link of under a second's delay, such failures now count only after 30 s. Th
 3.1 has both rules. On real processes that lost 8% in bursts of 300, one of five transfers of 40 MB took 64 s before today's work, where the others took under 8.
 
 **The question for many machines:** do 15 sites behind five relays still stall, when real computers drop the datagrams?
+
+One run on 69 computers, with one machine to a site, had no stall: the install's last piece was at half the sites after 46 s, and at all after 49. The install, upgrade and edit were shown after 68, 44 and 12 s. **But no computer dropped a datagram, so it cannot tell.** That these rules caused the stalls on 500 computers is inferred from the trickle and the times.

@@ -139,3 +139,5 @@ The ground leader's computer dropped 1,701 datagrams for a full receive buffer, 
 The first late relay looks as before: all three of its sites waited for what it sent at 134 s. The second sent no more than 150 kB in any second after 77 s, and its sites finished far apart. That suggests a wait on the last hop too. **We have not found the cause of either.**
 
 The nine sites that did not stall were shown at 59 to 82 s. The last of them was the site of 200, whose machines started at 72, 76 and 81 s (half, 90%, last).
+
+A second cause of the stall [was found afterwards](link-repair.md#repeats-that-were-spread-over-minutes), in simulation.
