@@ -35,7 +35,11 @@ func (d *directory) encryptionPublic(node contact.Node) (*ecdh.PublicKey, error)
 	if err != nil {
 		return nil, err
 	}
-	point, err := new(edwards25519.Point).SetBytes(member.Keys.Signing[:])
+	return encryptionPublic(member.Keys.Signing)
+}
+
+func encryptionPublic(key [32]byte) (*ecdh.PublicKey, error) {
+	point, err := new(edwards25519.Point).SetBytes(key[:])
 	if err != nil {
 		return nil, err
 	}

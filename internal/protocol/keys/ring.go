@@ -4,6 +4,7 @@ import (
 	"crypto/ecdh"
 	"crypto/ed25519"
 	"fmt"
+	"io"
 	"sync"
 	"sync/atomic"
 
@@ -124,4 +125,18 @@ func (d *directory) member(node contact.Node) (message.Member, error) {
 		return member, fmt.Errorf("node %d is not in the charter", node)
 	}
 	return member, nil
+}
+
+// Keeping is how a ring comes by a key of the node's own, and saves what it learns.
+type Keeping struct {
+	Own Own
+	// Save replaces Own durably. It is called on the loop, and seldom.
+	Save func(Own) error
+	// Random is crypto/rand's, but in a simulation.
+	Random io.Reader
+}
+
+// OpenRing is NewRing for a member, which takes part in changes of keys.
+func OpenRing(private Private, charter message.Charter, _ Keeping) *Ring {
+	return NewRing(private, charter)
 }

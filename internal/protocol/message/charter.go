@@ -52,7 +52,7 @@ type Member struct {
 	Machines int `cbor:"7,keyasint,omitempty"`
 	// Level says which formats the site is sent, and may write. It never falls.
 	Level level.Level `cbor:"21,keyasint,omitempty"`
-	// Statements are the root's. They are in the ground's entry, since every site is sent that.
+	// Statements are what others need of the site's signing.Roll. The ground's entry also has the root's, since every site is sent that.
 	Statements []signing.Statement `cbor:"280,keyasint,omitempty"`
 	// Public replace Addresses for the sites that call it.
 	Public  []string         `cbor:"230,keyasint,omitempty"`
@@ -69,6 +69,13 @@ type PublicKeys struct {
 	// Endorsement is the fleet authority's signature on the ground's keys, and on any other site's
 	// after its first. It lets a node accept the ground's however many versions it has missed.
 	Endorsement []byte `cbor:"4,keyasint,omitempty"`
+	// Ticketed is set if they are a ticket's, and not derived from the root.
+	Ticketed bool `cbor:"5,keyasint,omitempty"`
+}
+
+// Origin is where the site's signing.Roll starts from.
+func (m Member) Origin() signing.Origin {
+	return signing.Origin{Site: m.Node, Key: m.Keys.Signing, Derived: !m.Keys.Ticketed}
 }
 
 // Member finds a site by its node number.

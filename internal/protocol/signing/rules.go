@@ -74,9 +74,11 @@ func (s Signer) Is(other Signer) bool { return bytes.Equal(s.Key, other.Key) }
 
 // With adds some statements.
 func (r Rules) With(statements ...Statement) Rules {
-	// The wire form of an Ed25519 key ends with the key itself.
-	return Read([32]byte(r.Root.Key[len(r.Root.Key)-ed25519.PublicKeySize:]), slices.Concat(r.Statements, statements))
+	return Read(r.Fleet(), slices.Concat(r.Statements, statements))
 }
+
+// Fleet is the root's public key.
+func (r Rules) Fleet() Key { return r.Root.plain() }
 
 // Find gives the name of a key that may sign.
 func (r Rules) Find(key Signer) (Signer, error) {

@@ -8,6 +8,7 @@ package signing
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -29,7 +30,7 @@ type Statement struct {
 	Signature []byte
 }
 
-// Claim has one field set. Only the root can make the first three.
+// Claim has one field set, but Revoke may come with Keys. Only the root can make the first three.
 type Claim struct {
 	Grant *Signer `cbor:"1,keyasint,omitempty"`
 	// Revoke voids all that a signer has signed, and any grant of its key.
@@ -37,6 +38,9 @@ type Claim struct {
 	Policy  *Policy  `cbor:"3,keyasint,omitempty"`
 	ShutOut *ShutOut `cbor:"4,keyasint,omitempty"`
 	Build   *Build   `cbor:"5,keyasint,omitempty"`
+	// Keys, beside Revoke, renews what that signer did for the ground. No site can then have the one without the other.
+	Keys    *KeyChange `cbor:"6,keyasint,omitempty"`
+	SiteKey *SiteKey   `cbor:"7,keyasint,omitempty"`
 }
 
 // Signer is an SSH key, in its wire form, and what people call it.
@@ -87,8 +91,23 @@ func (s Statement) Open() (Claim, Signer, error) {
 	return claim, Signer{Key: signature.PublicKey.Marshal()}, nil
 }
 
+// Site is the one whose keys a statement is about. It checks no signature.
+func (s Statement) Site() (_ contact.Node, aboutKeys bool) {
+	claim, _ := wire.Decode[Claim](s.Claim) // an unreadable one is about none
+	switch {
+	case claim.Keys != nil:
+		return claim.Keys.Site, true
+	case claim.SiteKey != nil:
+		return claim.SiteKey.Site, true
+	}
+	return 0, false
+}
+
+// Is compares all their bytes.
+func (s Statement) Is(other Statement) bool { return s.compare(other) == 0 }
+
 func (s Statement) compare(other Statement) int {
-	return bytes.Compare(slices.Concat(s.Claim, s.Signature), slices.Concat(other.Claim, other.Signature))
+	return cmp.Or(bytes.Compare(s.Claim, other.Claim), bytes.Compare(s.Signature, other.Signature))
 }
 
 // Union lists each statement once, in an order that does not depend on theirs.

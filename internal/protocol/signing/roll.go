@@ -1,0 +1,195 @@
+package signing
+
+import (
+	"slices"
+)
+
+// Nodes can sign without end, so a roll takes only so many of their grants: good ones, and ones that wait for approval.
+const mostGranted, mostPending = 1024, 16
+
+// Roll is what some statements say of one site's keys. A key is good if a good key granted it, and no good key revoked it.
+type Roll struct {
+	Origin
+	Fleet Key
+	// Entries has each key after the one that granted it.
+	Entries []Entry
+	// Rotation is the highest that a good signer has asked for.
+	Rotation uint32
+
+	changes  []change
+	siteKeys []drawn
+	// revoked, members and machines are the good signers' lists.
+	revoked, members, machines []Key
+}
+
+// Entry is one key. One that is neither Good nor Revoked is pending: whoever granted it is no longer good.
+type Entry struct {
+	Grant
+	Good, Revoked bool
+}
+
+// change is a KeyChange whose signature is sound.
+type change struct {
+	KeyChange
+	statement Statement
+	by        Signer
+	// bySigner is set for a signer or the root, and good unless that was revoked.
+	bySigner, good bool
+	// taken is set once it has added to the roll.
+	taken bool
+}
+
+// drawn is a SiteKey whose signature is sound.
+type drawn struct {
+	SiteKey
+	statement Statement
+	by        Key
+}
+
+// Roll passes over the statements that are about anything else.
+func (r Rules) Roll(origin Origin, statements []Statement) Roll {
+	roll := Roll{Origin: origin, Fleet: r.Fleet()}
+	for _, statement := range Union(statements) {
+		site, aboutKeys := statement.Site()
+		if aboutKeys && site == origin.Site {
+			roll.read(r, statement)
+		}
+	}
+	roll.settle()
+	return roll
+}
+
+func (r *Roll) read(rules Rules, statement Statement) {
+	claim, by, err := statement.Open()
+	switch {
+	case err != nil:
+	case claim.Keys != nil && claim.Keys.Fleet == r.Fleet:
+		_, err = rules.Find(by)
+		good := err == nil
+		r.changes = append(r.changes, change{KeyChange: *claim.Keys, statement: statement, by: by, good: good, bySigner: good || slices.ContainsFunc(rules.Revoked, by.Is)})
+	case claim.Keys == nil && claim.SiteKey.Fleet == r.Fleet && by.plain() != Key{}:
+		r.siteKeys = append(r.siteKeys, drawn{*claim.SiteKey, statement, by.plain()})
+	}
+}
+
+// settle works out the entries from the changes.
+func (r *Roll) settle() {
+	r.Entries, r.revoked, r.members, r.machines = nil, nil, nil, nil
+	for i, c := range r.changes {
+		r.changes[i].taken = c.bySigner
+		if c.good {
+			r.revoked, r.members, r.machines = append(r.revoked, c.Revoke...), append(r.members, c.Members...), append(r.machines, c.Machines...)
+			r.Rotation = max(r.Rotation, c.Rotation)
+		}
+	}
+	if r.Derived {
+		r.add(Grant{Kind: Derived, Key: r.Key, Inbox: r.Key}, true)
+	}
+	// All that is good comes first, so a key that has two grants goes by the good one.
+	followed := 0
+	for _, good := range []bool{true, false} {
+		for _, c := range r.changes {
+			for _, grant := range c.Grants {
+				if c.bySigner && c.good == good && grant.Kind != Derived {
+					r.add(grant, good)
+				}
+			}
+		}
+		for limit := len(r.Entries) + map[bool]int{true: mostGranted, false: mostPending}[good]; followed < len(r.Entries); followed++ {
+			if r.Entries[followed].Good == good {
+				r.follow(r.Entries[followed], limit)
+			}
+		}
+		followed = 0
+	}
+}
+
+// follow adds what one key has granted, until there are so many entries.
+func (r *Roll) follow(granter Entry, limit int) {
+	for i, c := range r.changes {
+		if c.bySigner || len(c.Grants) != 1 || len(r.Entries) >= limit || c.by.plain() != granter.Key {
+			continue
+		}
+		grant, allowed := granter.passOn(c.Grants[0])
+		if allowed && r.add(grant, granter.Good) {
+			r.changes[i].taken = true
+		}
+	}
+}
+
+// passOn gives what a key's grant of another amounts to. A node cannot choose its inbox, nor a successor its name.
+func (g Grant) passOn(next Grant) (_ Grant, allowed bool) {
+	joined := Grant{Kind: next.Kind, Key: next.Key, Name: next.Name}
+	if next.Kind == Member {
+		joined.Inbox = g.Inbox
+	}
+	switch g.Kind {
+	case Ticket, Derived:
+		return joined, next.First == Key{} && (next.Kind == Member || next.Kind == Machine)
+	case CrewTicket:
+		return joined, next.First == Key{} && next.Kind == Machine
+	case Member, Machine:
+		return Grant{Kind: g.Kind, Key: next.Key, Name: g.Name, Inbox: g.Inbox, First: g.Holder()}, next.First == g.Holder()
+	}
+	return Grant{}, false
+}
+
+// add reports whether the key is new to its holder. A thief may claim another's key as its own successor, so holders are kept apart.
+func (r *Roll) add(grant Grant, byGood bool) bool {
+	if slices.ContainsFunc(r.Entries, func(e Entry) bool { return e.Key == grant.Key && e.Holder() == grant.Holder() }) {
+		return false
+	}
+	revoked := slices.Contains(r.revoked, grant.Key) || slices.Contains(r.members, grant.Holder())
+	switch grant.Kind {
+	case Derived:
+		// It was the site's key, so it has been handed to every member.
+		revoked = len(r.Ended()) > 0
+	case Machine, CrewTicket:
+		revoked = revoked || slices.Contains(r.machines, grant.Holder())
+	case Ticket, Member:
+	}
+	r.Entries = append(r.Entries, Entry{Grant: grant, Good: byGood && !revoked, Revoked: revoked})
+	return true
+}
+
+// Ended lists all that has been revoked, of what could hold the site's key.
+func (r Roll) Ended() []Key { return inOrder(slices.Concat(r.revoked, r.members)) }
+
+// Good gives a key's entry if it is good.
+func (r Roll) Good(key Key) (Entry, bool) {
+	at := slices.IndexFunc(r.Entries, func(e Entry) bool { return e.Good && e.Key == key })
+	if at < 0 {
+		return Entry{}, false
+	}
+	return r.Entries[at], true
+}
+
+// IsMember reports whether a key is a good Member.
+func (r Roll) IsMember(key Key) bool {
+	return slices.ContainsFunc(r.Entries, func(e Entry) bool { return e.Good && e.Kind == Member && e.Key == key })
+}
+
+func (r Roll) isInbox(key Key) bool {
+	return !slices.Contains(r.revoked, key) &&
+		slices.ContainsFunc(r.Entries, func(e Entry) bool { return e.Good && (e.Kind == Ticket || e.Kind == Derived) && e.Inbox == key })
+}
+
+// Recipients are the fewest keys that reach every good member, and whoever joins with a good ticket.
+func (r Roll) Recipients() (keys []Key) {
+	for _, e := range r.Entries {
+		switch {
+		case !e.Good:
+		case r.isInbox(e.Inbox):
+			keys = append(keys, e.Inbox)
+		case e.Kind == Member:
+			keys = append(keys, e.Key)
+		}
+	}
+	return inOrder(keys)
+}
+
+// lapsed reports whether a key is known, and may no longer be given the site's.
+func (r Roll) lapsed(key Key) bool {
+	known := slices.Contains(r.Ended(), key) || slices.ContainsFunc(r.Entries, func(e Entry) bool { return e.Key == key || e.Inbox == key })
+	return known && !r.IsMember(key) && !r.isInbox(key)
+}
