@@ -69,10 +69,16 @@ func (p *placement) beganBetween(in *intent) (after, by time.Duration) {
 
 // breaksFreeze is true too of a generation that one which does so cannot skip.
 func (p *placement) breaksFreeze(in *intent) bool {
+	hasLeave := func(other *intent) bool { return other.BreakFreeze || p.steered(other, BreakFreeze, p.began(in)) }
 	return slices.ContainsFunc(p.intents, func(other *intent) bool {
 		takesAlong := other.Generation > in.Generation && (in.Required || in.Purge)
-		return (other == in || takesAlong) && (other.BreakFreeze || p.steered(other, BreakFreeze, p.began(in)))
+		return (other == in || takesAlong) && (hasLeave(other) || resumes(p, other) && hasLeave(other.origin))
 	})
+}
+
+// resumes reports whether a cancellation only lets a deploy go on that had yet to begin. It then has that one's leave.
+func resumes(p *placement, in *intent) bool {
+	return in.Verb == Cancel && in.origin != nil && p.began(in.origin) >= p.began(in)
 }
 
 // checkFrozenRestarts checks that no restart was both asked for and done in some time. Those that wait together count as one.
@@ -93,8 +99,14 @@ func (p *placement) checkWindows() {
 	for _, in := range only(p.intents, func(in *intent) bool { return in.Verb == Deploy && in.settings.Window && !p.breaksFreeze(in) }) {
 		after, by := p.beganBetween(in)
 		shut := by != Never && after/WindowPeriod == by/WindowPeriod && after%WindowPeriod >= WindowLength
-		if shut && !p.skewedBy(by) && !p.mayHaveForgotten(0, by) {
+		if shut && !p.skewedBy(by) && !p.mayHaveForgotten(0, by) && !downInRebuilding(p, in, after, by) {
 			p.broke(score.Ordered, by, "generation %d began outside its window", in.Generation)
 		}
 	}
+}
+
+// downInRebuilding reports whether nothing of the app served, and silent keepers had left the cluster unable to tell whether a generation had begun.
+func downInRebuilding(p *placement, in *intent, after, by time.Duration) bool {
+	serves := func(process *Process) bool { return !process.Once && process.Good <= after && by <= process.To }
+	return p.mayHaveRebuiltSince(in, by) && !slices.ContainsFunc(p.processes, serves)
 }

@@ -19,6 +19,19 @@ func TestTheCalendarsRulesFindWhatIsPlantedForThem(t *testing.T) {
 		freeze(l)
 		l.Looks[cluster][0].Report.Calendar.Freezes = []message.Freeze{{ID: 1}}
 	}
+	// The second deploy is cancelled, which goes back to a first that broke the freeze.
+	cancelled := func(l *usage.Log) {
+		shown(l)
+		l.Given[0].BreakFreeze, l.Given[1].Verb, l.Given[1].Targets[0].Restores = true, usage.Cancel, 1
+	}
+	// All the machines are silent for an hour, so the ground gives the cluster a new epoch. Version 1 serves throughout.
+	rebuilt := func(l *usage.Log) {
+		l.Given[1].Settings.Window, l.Looks[cluster][1].Report.Epoch = true, 4
+		for machine := range 3 {
+			strike(l, scenario.Partition, machine, hour+hour/4)
+			l.Faults[machine].For = hour
+		}
+	}
 	for i, test := range []struct {
 		finding string
 		plant   func(l *usage.Log)
@@ -30,6 +43,8 @@ func TestTheCalendarsRulesFindWhatIsPlantedForThem(t *testing.T) {
 		{"", func(l *usage.Log) { shown(l); give(l, usage.Command{At: 2 * hour, Verb: usage.Lift, Lifts: 1}) }},
 		{"generation 2 began outside its window", func(l *usage.Log) { l.Given[1].Settings.Window = true }},
 		{"", func(l *usage.Log) { l.Given[0].Settings.Window = true }},
+		{"generation 2 began during freeze 1", cancelled},
+		{"generation 2 began outside its window", rebuilt},
 		{"restarted it during a freeze", func(l *usage.Log) {
 			freeze(l)
 			give(l, usage.Command{At: 3 * hour, Verb: usage.Restart}).Request = 1
