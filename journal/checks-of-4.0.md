@@ -71,7 +71,7 @@ The last three fixes, of undone commits, came after the fault run and the cases,
 |---|---|
 | 92200539 | A stateful replica started on another machine, without its data |
 | 92200995 | A release started that was neither intended nor ever good |
-| 92200245 | An instance has another model than status names |
+| 92200245 | An instance has another model than status names. **Mended:** the right files ran, but "it keeps release ..." was withheld while a replica lacked a machine, since the ground takes a note there for the cause. From level 4 it is shown, with a code that says it is none (`TestAUserThatLacksAMachineStillSaysWhichFilesItKeeps`) |
 | 92201329 | An instance restarted under a hold |
 | 92200593 | A generation began outside its window. **The checker's:** it knew that an app which is down after a loss waits for no window, but not that silent keepers count as one. Mended |
 | 92201449 | A generation began in a freeze. **The checker's:** a cancellation went back to a deploy with `--break-freeze` that had yet to begin, and rightly kept its leave. Mended |

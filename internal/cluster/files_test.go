@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"lodestar/internal/content/digest"
+	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 )
@@ -304,4 +305,19 @@ func TestAUserThatLacksAReplicaStillSaysWhichFilesItKeeps(t *testing.T) {
 	s.Run(time.Hour)
 	contains(t, s.status().Note, "replica 3 waits for a machine")
 	contains(t, s.status().Note, "it keeps the last files of model")
+}
+
+// Seed 92200245 had more replicas than machines, which is no cause that a note gives.
+func TestAUserThatLacksAMachineStillSaysWhichFilesItKeeps(t *testing.T) {
+	t.Parallel()
+	user := intent(1, "a")
+	user.Spec.Replicas = 4
+	s := withModel(t, user)
+	s.leader().SetLevel(level.Top)
+	s.send(message.Intent{App: model, Generation: 2, Remove: true})
+	s.Run(time.Hour)
+	status := s.status()
+	equal(t, "healthy replicas", status.Healthy, 3)
+	contains(t, status.Note, "it keeps the last files of model")
+	equal(t, "whether that is the cause", status.GivesCause(), false)
 }

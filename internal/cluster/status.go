@@ -47,7 +47,7 @@ func (c *Controller) status(a *tracked) message.AppStatus {
 		status.Lagging = laggingStandbys(c)
 	}
 	if (a.committing || len(r.Waiting) > 0 || r.Phase.InProgress() || status.Healthy < status.Replicas) && (!canRecord(c, a.Name) || c.office.Bars(a.Name)) {
-		status.Note, status.Stuck = truncate(strings.Join(c.problems(), "; "), app.LongestNote), true
+		status.Note, status.Stuck, status.About = truncate(strings.Join(c.problems(), "; "), app.LongestNote), true, 0
 	}
 	for at, intent := range r.Waiting {
 		waiting := message.Waiting{Generation: intent.Generation, Revision: intent.Revision, Reason: message.ForRollout}
@@ -133,17 +133,21 @@ func (c *Controller) explain(a *tracked, tally place.Tally) place.Reason {
 		}
 	}
 	if note == "" && r.Phase == app.Running {
-		// Beside missing replicas, the ground would take any note for their cause.
 		note = cmp.Or(unheard(v), unpruned(v))
-		if note == "" && tally.Healthy >= tally.Replicas {
-			note = cmp.Or(staysNote(c, a), c.filesNote(a), v.NeedLost(), laterDataNote(r))
+		aside := cmp.Or(staysNote(c, a), c.filesNote(a), v.NeedLost(), laterDataNote(r))
+		if tally.Healthy >= tally.Replicas {
+			note = cmp.Or(note, aside)
+		} else if aside != "" && cmp.Or(note, c.restoreNote(a, tally)) == "" {
+			return asideAt(c.level, place.Reason{Text: aside, Stuck: stuck, About: message.NoteAside})
 		}
 	} else if left := unpruned(v); note == "" && left != "" {
 		note = truncate(r.Note+"; "+left, app.LongestNote)
-	} else if r.Phase == app.Running && tally.Healthy < tally.Replicas && c.filesNote(a) != "" {
-		note = truncate(note+"; "+c.filesNote(a), app.LongestNote)
 	}
-	return place.Reason{Text: cmp.Or(note, c.restoreNote(a, tally)), Stuck: stuck}
+	note = cmp.Or(note, c.restoreNote(a, tally))
+	if kept := c.filesNote(a); r.Phase == app.Running && tally.Healthy < tally.Replicas && kept != "" {
+		note = truncate(note+"; "+kept, app.LongestNote)
+	}
+	return place.Reason{Text: note, Stuck: stuck}
 }
 
 // unpruned names what earlier versions left in Kubernetes, if it cannot be deleted.

@@ -88,7 +88,7 @@ func doubtOf(step Step, status message.AppStatus, report message.Report) Doubt {
 	}
 	down, crashing := status.Down(), report.Crashing(status)
 	runsFail := status.Runs.Failing && status.Runs.Failed >= step.Outcome.Time || status.Stuck && status.Replicas == 0
-	switch restarted := status.Restarting && status.Note == ""; {
+	switch restarted := status.Restarting && !status.GivesCause(); {
 	case down && !restarted, crashing, runsFail:
 		return ailing
 	case down, status.Unproven, status.Runs.Failing:

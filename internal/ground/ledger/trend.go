@@ -61,6 +61,6 @@ func (p *Pair) trend(status message.AppStatus, previous *Moment) Trend {
 
 // showsOutage reports whether a status raises an alert that the app is down.
 func showsOutage(status message.AppStatus) bool {
-	restarted := status.Restarting && status.Note == ""
+	restarted := status.Restarting && !status.GivesCause()
 	return status.State.Settled() && status.Down() && status.Old == 0 && !restarted
 }

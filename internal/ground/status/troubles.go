@@ -94,7 +94,7 @@ func (v View) lacksInstances(pair *ledger.Pair) bool {
 // has crashed or fallen sick leaves a note.
 func (v View) restartTakes(pair *ledger.Pair, missing int) bool {
 	shown := pair.Shown.Status
-	return shown.Restarting && shown.Note == "" && missing <= v.servingSpec(pair).Rollout.Batch(shown.Replicas)
+	return shown.Restarting && !shown.GivesCause() && missing <= v.servingSpec(pair).Rollout.Batch(shown.Replicas)
 }
 
 // rolloutTakesAll reports whether the rollout under way accounts for an app with no healthy instance:

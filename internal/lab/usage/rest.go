@@ -168,7 +168,7 @@ func (p *placement) misrun(look Look, status message.AppStatus) string {
 	if !status.State.Settled() || leftInPlace || current == nil || awaitsDecision(status) {
 		return ""
 	}
-	explained := status.Note != "" && status.State == message.Running
+	explained := status.GivesCause() && status.State == message.Running
 	if slices.ContainsFunc(live, func(process *Process) bool { return process.Release != status.Release.String() }) && status.State != message.Failed {
 		return "another release runs than status names"
 	}

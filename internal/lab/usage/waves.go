@@ -44,7 +44,7 @@ func (p *placement) vouchesFor(generation uint64) bool {
 // ails reports whether a look shows what halts the later waves. Replicas that only lack a machine do not.
 func (p *placement) ails(look Look) bool {
 	s := look.app(p.app)
-	lacksReplicas := s.Healthy < s.Replicas && (s.Healthy == 0 || s.Note != "")
+	lacksReplicas := s.Healthy < s.Replicas && (s.Healthy == 0 || s.GivesCause())
 	return s.State == message.Failed || lacksReplicas || s.Runs.Failing || s.Stuck
 }
 

@@ -214,15 +214,22 @@ type AppStatus struct {
 // NoteKind says what a note is about, so that no decision rests on its words. Its numbers are part of the wire format.
 type NoteKind uint8
 
-// NoteAwaitsUser is of Files that wait for a user's verdict, as every rollout of theirs does.
-const NoteAwaitsUser NoteKind = 1
+const (
+	// NoteAwaitsUser is of Files that wait for a user's verdict, as every rollout of theirs does.
+	NoteAwaitsUser NoteKind = 1
+	// NoteAside stands beside missing replicas, and is not their cause.
+	NoteAside NoteKind = 2
+)
+
+// GivesCause reports whether the note says why replicas are missing, if any are.
+func (s AppStatus) GivesCause() bool { return s.Note != "" && s.About != NoteAside }
 
 // Down reports whether a service has no healthy instance of its Release.
 func (s AppStatus) Down() bool { return s.Replicas > 0 && s.Healthy == 0 }
 
 // Crashing reports whether an app is Flapping, or lacks more replicas than its machines' absence explains and the report says why.
 func (r Report) Crashing(s AppStatus) bool {
-	return s.Flapping || min(s.Replicas, r.Machines)-s.Healthy > len(r.Down.Members()) && s.Note != ""
+	return s.Flapping || min(s.Replicas, r.Machines)-s.Healthy > len(r.Down.Members()) && s.GivesCause()
 }
 
 // State is how far a generation has come.
