@@ -85,10 +85,10 @@ func TestBreakingAFreezeTakesARequiredGenerationAlongButNotPastTheCrew(t *testin
 	required.Required, required.Calendar, fix.After, fix.BreaksFreeze = true, s.frozen(0, 100*time.Hour), 2, true
 	s.deploy(required)
 	s.expectWaiting(2, message.ForFreeze)
-	s.leader().Hold("", "docking", func(error) {})
+	CrewOf(s.leader().Controller, 0).Hold("", "docking", func(error) {})
 	s.deploy(fix)
 	s.expectWaiting(2, message.ForCrew)
-	s.leader().Hold("", "", func(error) {})
+	CrewOf(s.leader().Controller, 0).Hold("", "", func(error) {})
 	s.expect(3, message.Running)
 	equal(t, "the required generation", s.outcomes[2].State, message.Running)
 }

@@ -55,16 +55,38 @@ func (c *Controller) Status() (report message.Report, instances []Instance, lead
 	return report, instances, c.office.Established, nil
 }
 
-// Hold stops an app's rollouts, or every app's if app is empty, until it is
-// called with no reason. Instances are still healed.
-func (c *Controller) Hold(name, reason string, done func(error)) {
+// Crew carries out one command of the crew's.
+type Crew struct {
+	*Controller
+	id uint64
+}
+
+// CrewOf is for the command with an id, which the crew keeps when it repeats that for want of an answer. 0 is a new command.
+func CrewOf(c *Controller, id uint64) Crew { return Crew{c, id} }
+
+// answers reports whether the command needs no more than an answer, which it gives: a refusal, or the success of an earlier attempt.
+func (c Crew) answers(done func(error)) bool {
+	isThis := func(deed known.Deed) bool { return deed.Action.ID == c.id }
 	switch {
 	case !c.office.Established:
 		done(c.office.Refusal())
+	case c.id != 0 && (c.controls.Awaits(nil, c.id) || slices.ContainsFunc(c.keeper.Site().Deeds, isThis)):
+		c.controls.keepDeeds(done)
+	default:
+		return false
+	}
+	return true
+}
+
+// Hold stops an app's rollouts, or every app's if app is empty, until it is
+// called with no reason. Instances are still healed.
+func (c Crew) Hold(name, reason string, done func(error)) {
+	switch {
+	case c.answers(done):
 	case name != "" && c.apps[name] == nil:
 		done(fmt.Errorf("this cluster has no app %q", name))
 	default:
-		action := c.controls.byTheCrew("hold", name, reason)
+		action := c.action("hold", name, reason)
 		if reason == "" {
 			action.Action = "release"
 		}
@@ -73,12 +95,12 @@ func (c *Controller) Hold(name, reason string, done func(error)) {
 }
 
 // Assign drains or enlists a machine, or retires one that is switched off.
-func (c *Controller) Assign(machine int, action message.Action, done func(error)) {
+func (c Crew) Assign(machine int, action message.Action, done func(error)) {
 	c.assign(known.Duty{Machine: machine, Action: action}, done)
 }
 
 // Retire is for a machine that may still be running, unless the crew has just taken over from its computer.
-func (c *Controller) Retire(machine int, done func(error)) {
+func (c Crew) Retire(machine int, done func(error)) {
 	c.assign(known.Duty{Machine: machine, Action: message.Retire, MayRun: !c.office.HasJustReplaced(machine) && c.office.Established && machine >= 0 && c.mayHaveReplica(machine)}, done)
 }
 
@@ -92,15 +114,14 @@ func (c *Controller) mayHaveReplica(machine int) bool {
 	return c.controls.retired(machine) || slices.ContainsFunc(c.keeper.Apps(), seeksHomes) || len(c.report().DataOn(machine)) > 0
 }
 
-func (c *Controller) assign(duty known.Duty, done func(error)) {
+func (c Crew) assign(duty known.Duty, done func(error)) {
 	machine, action := duty.Machine, duty.Action
 	switch {
-	case !c.office.Established:
-		done(c.office.Refusal())
+	case c.answers(done):
 	case machine < 0 || machine >= c.size:
 		done(fmt.Errorf("this cluster's machines are 0 to %d", c.size-1))
 	default:
-		c.command(site.Command{Duty: &duty, Crew: c.controls.byTheCrew(action.String(), "", fmt.Sprint("machine ", machine))}, done)
+		c.command(site.Command{Duty: &duty, Crew: c.action(action.String(), "", fmt.Sprint("machine ", machine))}, done)
 	}
 }
 
@@ -134,10 +155,9 @@ func (c *Controller) StartAnyway(reason string, done func(error)) { c.office.Sta
 // Revert fails an app's current generation, and returns to the last release
 // that was good before it. No hook runs. generation, unless 0, must still be
 // the current one. done is not called if this controller stops leading first.
-func (c *Controller) Revert(name string, generation uint64, reason string, done func(error)) {
+func (c Crew) Revert(name string, generation uint64, reason string, done func(error)) {
 	a := c.apps[name]
-	if !c.office.Established {
-		done(c.office.Refusal())
+	if c.answers(done) {
 		return
 	} else if a == nil {
 		done(fmt.Errorf("this cluster has no app %q", name))
@@ -173,21 +193,29 @@ func (c *Controller) Revert(name string, generation uint64, reason string, done 
 			r.Phase, r.Cause, r.Note = app.Reverting, message.ByCrew, truncate(note, app.LongestNote)
 		}
 		return refusal == nil
-	}, func() { c.controls.audited("revert", name, strings.TrimSuffix(detail, ": "), done)(refusal) })
+	}, func() { c.audited("revert", name, strings.TrimSuffix(detail, ": "), done)(refusal) })
 }
 
-func (d *controls) byTheCrew(action, name, detail string) *message.CrewAction {
-	return &message.CrewAction{ID: d.c.loop.Rand().Uint64() | 1, Time: d.c.now(), Action: action, App: name, Detail: truncate(detail, app.LongestNote)}
+// Decide adopts or discards what a machine has of an app's data. done is not called if
+// this controller stops leading first.
+func (c Crew) Decide(request message.Request, done func(error)) {
+	if !c.answers(done) {
+		c.decideData(request, c.audited(request.Action.String(), request.App, fmt.Sprint("machine ", request.Machine), done))
+	}
+}
+
+func (c Crew) action(action, name, detail string) *message.CrewAction {
+	return &message.CrewAction{ID: cmp.Or(c.id, c.loop.Rand().Uint64()|1), Time: c.now(), Action: action, App: name, Detail: truncate(detail, app.LongestNote)}
 }
 
 // audited returns a done that first adds an action to the crew's log, if that succeeded.
-func (d *controls) audited(action, name, detail string, done func(error)) func(error) {
+func (c Crew) audited(action, name, detail string, done func(error)) func(error) {
 	return func(err error) {
 		if err != nil {
 			done(err)
 			return
 		}
-		d.propose(site.Command{Crew: d.byTheCrew(action, name, detail)}, func() { d.keepDeeds(done) })
+		c.controls.propose(site.Command{Crew: c.action(action, name, detail)}, func() { c.controls.keepDeeds(done) })
 	}
 }
 

@@ -31,3 +31,36 @@ func TestEachGenerationThatTheCrewRevertsIsInItsLog(t *testing.T) {
 	}
 	equal(t, "the actions", len(s.leader().controls.Crew()), 2)
 }
+
+func TestACommandThatIsRepeatedAfterOthersAndAnElectionActsOnce(t *testing.T) {
+	t.Parallel()
+	for name, repeated := range map[string]func(Crew, func(error)){
+		"hold":  func(c Crew, done func(error)) { c.Hold(web, "docking", done) },
+		"drain": func(c Crew, done func(error)) { c.Assign(1, message.Drain, done) },
+	} {
+		s := installed(t, 3)
+		give := func(id uint64, command func(Crew, func(error))) {
+			equal(t, "the answer", s.crew(func(c *Controller, done func(error)) { command(CrewOf(c, id), done) }), nil)
+		}
+		give(7, repeated)
+		give(0, func(c Crew, done func(error)) { c.Hold(web, "", done) })
+		give(0, func(c Crew, done func(error)) { c.Assign(1, message.Enlist, done) })
+		for _, confirmed := range []bool{false, true} {
+			if confirmed {
+				s.tell(message.KindReceipt, message.Receipt{Crew: s.leader().controls.Crew()[2].ID})
+			}
+			s.leader().Kill()
+			s.Run(time.Minute)
+			give(7, repeated)
+			controls := s.leader().controls
+			equal(t, name+": whether it stands again", controls.holds(web) || controls.excused(1), false)
+			equal(t, name+": the actions", len(controls.Crew()), map[bool]int{false: 3}[confirmed])
+			for _, c := range s.controllers {
+				if c.Process() == nil {
+					c.Start()
+				}
+			}
+			s.Run(time.Minute)
+		}
+	}
+}

@@ -209,9 +209,8 @@ type decision struct {
 	decided *homes.Decision
 }
 
-// Decide adopts or discards what a machine has of an app's data. done is not called if
-// this controller stops leading first.
-func (c *Controller) Decide(request message.Request, done func(error)) {
+// decideData is Crew.Decide with no entry in the crew's log, as for the ground's request.
+func (c *Controller) decideData(request message.Request, done func(error)) {
 	switch a := c.apps[request.App]; {
 	case !c.office.Established:
 		done(c.office.Refusal())
@@ -220,9 +219,6 @@ func (c *Controller) Decide(request message.Request, done func(error)) {
 	case request.Machine < 0 || request.Machine >= c.size:
 		done(fmt.Errorf("this cluster's machines are 0 to %d", c.size-1))
 	default:
-		if request.ID == 0 { // the ground has audited its own
-			done = c.controls.audited(request.Action.String(), request.App, fmt.Sprint("machine ", request.Machine), done)
-		}
 		a.decisions = append(a.decisions, &decision{Request: request, done: done})
 		c.touch(a)
 	}

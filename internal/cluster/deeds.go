@@ -22,7 +22,7 @@ func (d *controls) confirmDeeds(last uint64) {
 		d.logged[action.ID] = true
 	}
 	if len(confirmed) > 0 {
-		d.recordDeeds(d.c.keeper.Site().Deeds.Confirm(confirmed), func() {})
+		d.recordDeeds(d.c.keeper.Site().Deeds.With(confirmed...).Confirm(confirmed), func() {})
 	}
 }
 

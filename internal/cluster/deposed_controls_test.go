@@ -13,7 +13,7 @@ func TestWhatACutOffLeaderWasToldUndoesNoLaterCommand(t *testing.T) {
 	deposed := s.leader()
 	deposed.Partition()
 	for machine := range 2 {
-		deposed.Process().Post(func() { deposed.Assign(machine, message.Drain, func(error) {}) })
+		deposed.Process().Post(func() { CrewOf(deposed.Controller, 0).Assign(machine, message.Drain, func(error) {}) })
 	}
 	s.Run(time.Minute)
 	s.assign(message.Retire, 3)

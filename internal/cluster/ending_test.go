@@ -141,7 +141,7 @@ func TestCrewsRevertUndoesOneGeneration(t *testing.T) {
 	second.Keep, scaled.Keep, scaled.Spec.Replicas = []digest.Short{releaseOf("a").Short()}, []digest.Short{releaseOf("a").Short()}, 1
 	s.install(second)
 	s.install(scaled)
-	equal(t, "revert", s.crew(func(c *Controller, done func(error)) { c.Revert(web, 0, "one is too few", done) }), nil)
+	equal(t, "revert", s.crew(func(c *Controller, done func(error)) { CrewOf(c, 0).Revert(web, 0, "one is too few", done) }), nil)
 	s.expect(3, message.Failed)
 	s.expectRunning("b b b")
 }

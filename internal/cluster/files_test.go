@@ -109,7 +109,7 @@ func TestFilesWaitForTheCrewsHoldOnTheirUser(t *testing.T) {
 	s := withModel(t, intent(1, "a"))
 	hold := func(reason string) {
 		leader := s.leader()
-		leader.loop.Post(func() { leader.Hold(web, reason, func(error) {}) })
+		leader.loop.Post(func() { CrewOf(leader.Controller, 0).Hold(web, reason, func(error) {}) })
 		s.Run(time.Hour)
 	}
 	hold("docking")

@@ -116,7 +116,7 @@ func (h *history) perform(a act) {
 		h.setHold(a.verb == "hold")
 	case "revert":
 		h.reverted = uint64(len(h.sent))
-		h.asCrew(func(c *Controller, done func(error)) { c.Revert(web, 0, "slow", done) })
+		h.asCrew(func(c *Controller, done func(error)) { CrewOf(c, 0).Revert(web, 0, "slow", done) })
 	case "unheard", "heard": // the ground stops hearing reports, or hears them again
 		h.unheard = a.verb == "unheard"
 		h.groundHears(h.report)
@@ -376,7 +376,7 @@ func (h *history) decide() {
 		} else if ok && home.machine != doubt.Machine {
 			continue
 		}
-		h.asCrew(func(c *Controller, done func(error)) { c.Decide(request, done) })
+		h.asCrew(func(c *Controller, done func(error)) { CrewOf(c, 0).Decide(request, done) })
 	}
 }
 
@@ -422,7 +422,7 @@ func (h *history) asCrew(do func(c *Controller, done func(error))) (obeyed bool)
 func (h *history) setHold(held bool) (obeyed bool) {
 	reason := map[bool]string{true: "docking"}[held]
 	h.hold = crewsWord[bool]{}
-	if obeyed = h.asCrew(func(c *Controller, done func(error)) { c.Hold(web, reason, done) }); obeyed {
+	if obeyed = h.asCrew(func(c *Controller, done func(error)) { CrewOf(c, 0).Hold(web, reason, done) }); obeyed {
 		h.hold = crewsWord[bool]{held, h.Now()}
 	}
 	return obeyed
@@ -430,7 +430,7 @@ func (h *history) setHold(held bool) (obeyed bool) {
 
 func (h *history) setDuty(machine int, action message.Action) (obeyed bool) {
 	h.duties[machine] = crewsWord[message.Action]{}
-	if obeyed = h.asCrew(func(c *Controller, done func(error)) { c.Assign(machine, action, done) }); obeyed {
+	if obeyed = h.asCrew(func(c *Controller, done func(error)) { CrewOf(c, 0).Assign(machine, action, done) }); obeyed {
 		h.duties[machine] = crewsWord[message.Action]{action, h.Now()}
 	}
 	return obeyed

@@ -13,7 +13,7 @@ func TestARestartWaitsForTheEndOfAHold(t *testing.T) {
 	for _, held := range []string{web, ""} {
 		s := installed(t, 3)
 		hold := func(reason string) {
-			equal(t, "the hold", s.crew(func(c *Controller, done func(error)) { c.Hold(held, reason, done) }), nil)
+			equal(t, "the hold", s.crew(func(c *Controller, done func(error)) { CrewOf(c, 0).Hold(held, reason, done) }), nil)
 		}
 		hold("spacewalk")
 		s.tell(message.KindRequest, message.Request{ID: 1, Action: message.Restart, App: web})

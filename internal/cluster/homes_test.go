@@ -72,7 +72,7 @@ func (s *rig) replicas() (text string) {
 
 func (s *rig) assign(action message.Action, machine int) {
 	s.t.Helper()
-	equal(s.t, "the crew's word", s.crew(func(c *Controller, done func(error)) { c.Assign(machine, action, done) }), nil)
+	equal(s.t, "the crew's word", s.crew(func(c *Controller, done func(error)) { CrewOf(c, 0).Assign(machine, action, done) }), nil)
 }
 
 // runOnce lets time pass, during which no replica may run twice.

@@ -11,7 +11,7 @@ import (
 
 func (s *rig) holdWeb(reason string) {
 	s.t.Helper()
-	equal(s.t, "the crew's answer", s.crew(func(c *Controller, done func(error)) { c.Hold(web, reason, done) }), nil)
+	equal(s.t, "the crew's answer", s.crew(func(c *Controller, done func(error)) { CrewOf(c, 0).Hold(web, reason, done) }), nil)
 }
 
 func TestAHookThatWasClaimedBeforeAHoldWaitsForItsEnd(t *testing.T) {

@@ -32,7 +32,7 @@ func TestTheCrewsRevertOfAScheduleStartsNoRun(t *testing.T) {
 	next.Keep = append(next.Keep, releaseOf("job-1").Short())
 	s.install(next)
 	s.Run(45*time.Minute - s.Now())
-	equal(t, "revert", s.crew(func(c *Controller, done func(error)) { c.Revert(web, 2, "too rare", done) }), nil)
+	equal(t, "revert", s.crew(func(c *Controller, done func(error)) { CrewOf(c, 0).Revert(web, 2, "too rare", done) }), nil)
 	s.Run(10 * time.Minute)
 	equal(t, "the runs", len(s.runs), 0)
 	s.Run(time.Hour)

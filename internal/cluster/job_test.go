@@ -162,7 +162,7 @@ func TestARunThatWasClaimedBeforeAHoldWaitsForItsEnd(t *testing.T) {
 	s.Run(2 * time.Second)
 	equal(t, "the run's state", s.leader().apps[web].Known.Run.Runs.State, message.RunOpen)
 	hold := func(reason string) {
-		s.leader().Hold(web, reason, func(err error) { equal(t, "the hold's error", err, nil) })
+		CrewOf(s.leader().Controller, 0).Hold(web, reason, func(err error) { equal(t, "the hold's error", err, nil) })
 		s.Run(3 * time.Second)
 	}
 	hold("an experiment")

@@ -72,7 +72,7 @@ func TestAnInstanceKnowsWhetherItIsARevert(t *testing.T) {
 	s.deploy(manifests(2, "b", "APP=crash"))
 	s.expect(2, message.Failed)
 	s.install(intent(3, "c"))
-	equal(t, "the crew's answer", s.crew(func(c *Controller, done func(error)) { c.Revert(web, 3, "slow", done) }), nil)
+	equal(t, "the crew's answer", s.crew(func(c *Controller, done func(error)) { CrewOf(c, 0).Revert(web, 3, "slow", done) }), nil)
 	s.expect(3, message.Failed)
 	s.expectRunning("a")
 	for _, p := range s.starts {

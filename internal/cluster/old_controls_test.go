@@ -27,7 +27,7 @@ func withOldControls(t *testing.T) (*rig, *fakeRuntime) {
 
 func (s *rig) holdAll(reason string) {
 	s.t.Helper()
-	equal(s.t, "the crew's answer", s.crew(func(c *Controller, done func(error)) { c.Hold("", reason, done) }), nil)
+	equal(s.t, "the crew's answer", s.crew(func(c *Controller, done func(error)) { CrewOf(c, 0).Hold("", reason, done) }), nil)
 	s.Run(time.Minute)
 }
 

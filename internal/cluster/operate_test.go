@@ -95,14 +95,14 @@ func TestCrewsHoldSurvivesAPowerCut(t *testing.T) {
 	t.Parallel()
 	for _, app := range []string{web, ""} {
 		s := installed(t, 3)
-		equal(t, "hold", s.crew(func(c *Controller, done func(error)) { c.Hold(app, "docking", done) }), nil)
+		equal(t, "hold", s.crew(func(c *Controller, done func(error)) { CrewOf(c, 0).Hold(app, "docking", done) }), nil)
 		s.deploy(intent(2, "b"))
 		s.powerCut()
 		s.startAll()
 		s.expectWaiting(2, message.ForCrew)
 		s.expectRunning("a a a")
 		equal(t, "reason", s.status().Hold+s.report.Hold, "docking")
-		equal(t, "release", s.crew(func(c *Controller, done func(error)) { c.Hold(app, "", done) }), nil)
+		equal(t, "release", s.crew(func(c *Controller, done func(error)) { CrewOf(c, 0).Hold(app, "", done) }), nil)
 		s.expect(2, message.Running)
 	}
 }
@@ -113,7 +113,7 @@ func TestCrewsHoldKeepsNoBrokenInstance(t *testing.T) {
 		s := installed(t, 3)
 		s.deploy(intent(2, "b", behaviour))
 		s.await("the first new instance", func() bool { return len(s.starts) > 3 })
-		equal(t, "hold", s.crew(func(c *Controller, done func(error)) { c.Hold("", "docking", done) }), nil)
+		equal(t, "hold", s.crew(func(c *Controller, done func(error)) { CrewOf(c, 0).Hold("", "docking", done) }), nil)
 		s.deploy(intent(3, "c"))
 		s.expect(2, message.Failed)
 		s.expectWaiting(3, message.ForCrew)
@@ -126,7 +126,7 @@ func TestCrewsHoldStopsAHealthyRolloutWhereItIs(t *testing.T) {
 	s := installed(t, 3)
 	s.deploy(intent(2, "b"))
 	s.await("the first new instance", func() bool { return len(s.starts) > 3 })
-	equal(t, "hold", s.crew(func(c *Controller, done func(error)) { c.Hold("", "docking", done) }), nil)
+	equal(t, "hold", s.crew(func(c *Controller, done func(error)) { CrewOf(c, 0).Hold("", "docking", done) }), nil)
 	s.Run(time.Hour)
 	s.expectRunning("a a b")
 }
@@ -136,7 +136,7 @@ func TestCrewsHoldLetsARolloutWithNothingLeftToChangeEnd(t *testing.T) {
 	s := installed(t, 4)
 	s.deploy(intent(2, "b"))
 	s.await("the last new instance", func() bool { return len(s.starts) == 6 })
-	equal(t, "hold", s.crew(func(c *Controller, done func(error)) { c.Hold("", "docking", done) }), nil)
+	equal(t, "hold", s.crew(func(c *Controller, done func(error)) { CrewOf(c, 0).Hold("", "docking", done) }), nil)
 	s.expect(2, message.Running)
 	equal(t, "starts", len(s.starts), 6)
 	s.host(0).powerOff()
@@ -149,12 +149,12 @@ func TestCrewsHoldGivesAnUnsettledReleaseNoFurtherMachine(t *testing.T) {
 	s := installed(t, 4)
 	s.deploy(intent(2, "b"))
 	s.await("the last new instance", func() bool { return len(s.starts) == 6 })
-	equal(t, "hold", s.crew(func(c *Controller, done func(error)) { c.Hold("", "docking", done) }), nil)
+	equal(t, "hold", s.crew(func(c *Controller, done func(error)) { CrewOf(c, 0).Hold("", "docking", done) }), nil)
 	s.machines[s.starts[5].machine].powerOff()
 	s.Run(time.Hour)
 	s.expectRunning("a b b")
 	equal(t, "state", s.status().State, message.RollingOut)
-	equal(t, "release", s.crew(func(c *Controller, done func(error)) { c.Hold("", "", done) }), nil)
+	equal(t, "release", s.crew(func(c *Controller, done func(error)) { CrewOf(c, 0).Hold("", "", done) }), nil)
 	s.expect(2, message.Running)
 	s.expectRunning("b b b")
 }
@@ -162,13 +162,13 @@ func TestCrewsHoldGivesAnUnsettledReleaseNoFurtherMachine(t *testing.T) {
 func TestCrewsRevert(t *testing.T) {
 	t.Parallel()
 	s := installed(t, 3)
-	revert := func(c *Controller, done func(error)) { c.Revert(web, 0, "it is slow", done) }
+	revert := func(c *Controller, done func(error)) { CrewOf(c, 0).Revert(web, 0, "it is slow", done) }
 	contains(t, s.crew(revert).Error(), "no earlier release")
 	next := intent(2, "b")
 	next.Keep = []digest.Short{releaseOf("a").Short()}
 	s.install(next)
 	s.Run(time.Hour)
-	contains(t, s.crew(func(c *Controller, done func(error)) { c.Revert(web, 1, "again", done) }).Error(), "gone on from generation 1 to 2")
+	contains(t, s.crew(func(c *Controller, done func(error)) { CrewOf(c, 0).Revert(web, 1, "again", done) }).Error(), "gone on from generation 1 to 2")
 	equal(t, "revert", s.crew(revert), nil)
 	s.Run(5 * time.Second)
 	s.powerCut()
@@ -297,7 +297,7 @@ func TestCrewRevertsAHeldFailure(t *testing.T) {
 			s.deploy(next)
 			s.expect(2, message.Failed)
 			cause := s.outcomes[2].Note
-			equal(t, "revert", s.crew(func(c *Controller, done func(error)) { c.Revert(web, 0, "back", done) }), nil)
+			equal(t, "revert", s.crew(func(c *Controller, done func(error)) { CrewOf(c, 0).Revert(web, 0, "back", done) }), nil)
 			meanwhile(s)
 			s.Run(time.Hour)
 			s.expectRunning("a a a")

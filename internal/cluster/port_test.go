@@ -38,7 +38,7 @@ func leavingAPort(t *testing.T) *rig {
 func TestARolloutKeepsItsOldPortToGoBackTo(t *testing.T) {
 	t.Parallel()
 	s := leavingAPort(t)
-	equal(t, "revert", s.crew(func(c *Controller, done func(error)) { c.Revert(web, 0, "no", done) }), nil)
+	equal(t, "revert", s.crew(func(c *Controller, done func(error)) { CrewOf(c, 0).Revert(web, 0, "no", done) }), nil)
 	s.Run(time.Hour)
 	s.expectRunning("1")
 }
@@ -72,7 +72,7 @@ func TestAHeldFailureKeepsItsOldPortForTheCrewsRevert(t *testing.T) {
 	s.expect(2, message.Failed)
 	s.deploy(proxyOn(80))
 	s.Run(time.Hour)
-	equal(t, "revert", s.crew(func(c *Controller, done func(error)) { c.Revert(web, 0, "no", done) }), nil)
+	equal(t, "revert", s.crew(func(c *Controller, done func(error)) { CrewOf(c, 0).Revert(web, 0, "no", done) }), nil)
 	s.Run(time.Hour)
 	s.expectRunning("1")
 }
@@ -89,7 +89,7 @@ func TestARevertToAPortThatIsTakenIsRefused(t *testing.T) {
 		s.install(next)
 		s.deploy(proxyOn(80))
 		s.Run(time.Minute)
-		contains(t, fmt.Sprint(s.crew(func(c *Controller, done func(error)) { c.Revert(web, 0, "no", done) })), "has given port 80 to proxy")
+		contains(t, fmt.Sprint(s.crew(func(c *Controller, done func(error)) { CrewOf(c, 0).Revert(web, 0, "no", done) })), "has given port 80 to proxy")
 		s.Run(time.Hour)
 		s.expectRunning("2")
 	}
@@ -122,7 +122,7 @@ func TestARevertIsTakenWhileTheOnlyMachineThatFitsIsAway(t *testing.T) {
 		}
 		leave(s)
 		s.Run(time.Minute)
-		equal(t, "the revert while it is "+name, s.crew(func(c *Controller, done func(error)) { c.Revert(web, 0, "no", done) }), nil)
+		equal(t, "the revert while it is "+name, s.crew(func(c *Controller, done func(error)) { CrewOf(c, 0).Revert(web, 0, "no", done) }), nil)
 	}
 }
 
@@ -138,13 +138,13 @@ func TestAMachineThatIsDownAndKnownNotToFitExcusesNoRevert(t *testing.T) {
 	s.Run(time.Minute)
 	s.machines[2].powerOff()
 	s.Run(time.Minute)
-	contains(t, fmt.Sprint(s.crew(func(c *Controller, done func(error)) { c.Revert(web, 0, "no", done) })), "no machine fits it")
+	contains(t, fmt.Sprint(s.crew(func(c *Controller, done func(error)) { CrewOf(c, 0).Revert(web, 0, "no", done) })), "no machine fits it")
 	for _, c := range s.controllers { // which then know nothing of that machine
 		c.Kill()
 		c.Start()
 	}
 	s.Run(time.Hour)
-	contains(t, fmt.Sprint(s.crew(func(c *Controller, done func(error)) { c.Revert(web, 0, "no", done) })), "no machine fits it")
+	contains(t, fmt.Sprint(s.crew(func(c *Controller, done func(error)) { CrewOf(c, 0).Revert(web, 0, "no", done) })), "no machine fits it")
 	s.Run(time.Hour)
 	s.expectRunning("2")
 }
@@ -164,7 +164,7 @@ func TestARetiredMachinesLabelsRefuseNoRevert(t *testing.T) {
 		c.Start()
 	}
 	s.Run(time.Hour)
-	equal(t, "the revert", s.crew(func(c *Controller, done func(error)) { c.Revert(web, 0, "no", done) }), nil)
+	equal(t, "the revert", s.crew(func(c *Controller, done func(error)) { CrewOf(c, 0).Revert(web, 0, "no", done) }), nil)
 }
 
 func TestARevertThatWouldStopWhatServesAndStartNothingIsRefused(t *testing.T) {
@@ -193,7 +193,7 @@ func TestARevertThatWouldStopWhatServesAndStartNothingIsRefused(t *testing.T) {
 				s.install(next)
 				leave(s)
 				s.Run(time.Hour)
-				revert := func(c *Controller, done func(error)) { c.Revert(web, 0, "no", done) }
+				revert := func(c *Controller, done func(error)) { CrewOf(c, 0).Revert(web, 0, "no", done) }
 				contains(t, fmt.Sprint(s.crew(revert)), "could not start")
 				equal(t, "the state", s.status().State, message.Running)
 				s.startAll()

@@ -13,7 +13,7 @@ func TestTheCrewCanRevertToWhatRanThoughTheGroundKeepsAnother(t *testing.T) {
 	next.Keep = append(next.Keep[:0], releaseOf("2").Short())
 	s.install(next)
 	s.Run(time.Hour)
-	equal(t, "the revert", s.crew(func(c *Controller, done func(error)) { c.Revert(web, 0, "no", done) }), nil)
+	equal(t, "the revert", s.crew(func(c *Controller, done func(error)) { CrewOf(c, 0).Revert(web, 0, "no", done) }), nil)
 	s.Run(time.Hour)
 	s.expectRunning("1")
 }

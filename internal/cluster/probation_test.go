@@ -303,7 +303,7 @@ func TestAFailureThatRanOnIsNoFallbackWhileThereIsAnother(t *testing.T) {
 	good.Spec.Machines = map[string]string{"odd": "true"}
 	s.pass(good)
 	assign := func(duty message.Action) {
-		equal(t, "the crew's answer", s.crew(func(c *Controller, done func(error)) { c.Assign(1, duty, done) }), nil)
+		equal(t, "the crew's answer", s.crew(func(c *Controller, done func(error)) { CrewOf(c, 0).Assign(1, duty, done) }), nil)
 	}
 	s.install(onProbation(2, "b", 1, "LATE=errs"))
 	assign(message.Drain)

@@ -437,7 +437,7 @@ func TestKeepersThatFallSilentAreReplaced(t *testing.T) {
 func TestHoldsAndRetirementsOutliveTheLog(t *testing.T) {
 	t.Parallel()
 	s := installed(t, 4)
-	s.leader().Hold(web, "an experiment", func(error) {})
+	CrewOf(s.leader().Controller, 0).Hold(web, "an experiment", func(error) {})
 	s.ask(message.Request{ID: 1, Action: message.Retire, Machine: 3})
 	s.wipeControllers()
 	s.deploy(intent(2, "b"))

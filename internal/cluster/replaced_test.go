@@ -78,7 +78,7 @@ func TestACutOffMachineGetsNoTwinThoughItsHomeIsForgotten(t *testing.T) {
 	byGround := func(s *rig) {
 		s.tell(message.KindRequest, message.Request{ID: 1, Action: message.Retire, MayRun: true})
 	}
-	byCrew := func(s *rig) { s.leader().Retire(0, func(error) {}) }
+	byCrew := func(s *rig) { CrewOf(s.leader().Controller, 0).Retire(0, func(error) {}) }
 	for name, retire := range map[string][2]func(*rig){
 		"retired before the loss": {byGround, func(*rig) {}},
 		"by the ground after it":  {func(*rig) {}, byGround},
@@ -115,7 +115,7 @@ func TestTheCrewsRetirementWithinSecondsOfACutStartsNoTwin(t *testing.T) {
 	s := newSiteWith(t, 1, 2, 1-lan.Replicas)
 	s.install(unhooked(stateful(1, 1)))
 	s.machines[0].Partition()
-	s.leader().Retire(0, func(error) {})
+	CrewOf(s.leader().Controller, 0).Retire(0, func(error) {})
 	s.Run(time.Hour)
 	equal(t, "the replicas", s.replicas(), "0=0 ")
 	s.machines[0].Heal()
@@ -156,6 +156,6 @@ func TestAReplacedComputerPermitsNothingWhileItRecordsItsDoubt(t *testing.T) {
 	t.Parallel()
 	s := firstReturnsAlone(t)
 	office := s.leader().office
-	s.leader().Assign(1, message.Retire, func(error) {})
+	CrewOf(s.leader().Controller, 0).Assign(1, message.Retire, func(error) {})
 	equal(t, "whether it allows starts at any moment", s.RunUntil(time.Minute, func() bool { return !office.BarsStarts() }), false)
 }

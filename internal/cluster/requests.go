@@ -120,7 +120,7 @@ func (d *controls) begin(e *oneOff) {
 	case e.ID <= d.c.keeper.Site().Request:
 		d.finish(e, mayBeRepeated)
 	case e.Action == message.Adopt || e.Action == message.Discard:
-		d.c.Decide(e.Request, func(err error) {
+		d.c.decideData(e.Request, func(err error) {
 			if err != nil {
 				e.answer.Problem = err.Error()
 			}

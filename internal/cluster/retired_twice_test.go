@@ -22,7 +22,7 @@ func TestRetiringASilentMachineTwiceGivesItsReplicaNoTwin(t *testing.T) {
 			case "ground":
 				s.tell(message.KindRequest, message.Request{ID: 2, Action: message.Retire, Machine: home.index, MayRun: true})
 			case "crew":
-				s.leader().Retire(home.index, func(error) {})
+				CrewOf(s.leader().Controller, 0).Retire(home.index, func(error) {})
 			}
 			s.Run(time.Hour)
 			if len(s.instances(web)) != 1 {

@@ -40,7 +40,7 @@ func TestTheLastHoldStaysLiftedIfAnOlderLeaderLiftedIt(t *testing.T) {
 	t.Parallel()
 	s := installed(t, 4)
 	leader := s.leader()
-	leader.Hold(web, "an experiment", func(err error) { equal(t, "the hold's error", err, nil) })
+	CrewOf(leader.Controller, 0).Hold(web, "an experiment", func(err error) { equal(t, "the hold's error", err, nil) })
 	s.Run(time.Second)
 	s.deploy(intent(2, "b"))
 	s.expectWaiting(2, message.ForCrew)

@@ -11,7 +11,7 @@ func TestEveryControllerKnowsThatAHoldStopsARolloutAndNotItsRevert(t *testing.T)
 	t.Parallel()
 	s := installed(t, 3)
 	hold := func(reason string) {
-		equal(t, "the hold", s.crew(func(c *Controller, done func(error)) { c.Hold("", reason, done) }), nil)
+		equal(t, "the hold", s.crew(func(c *Controller, done func(error)) { CrewOf(c, 0).Hold("", reason, done) }), nil)
 	}
 	expectHeld := func(when string, want bool) {
 		s.Run(5 * time.Second)

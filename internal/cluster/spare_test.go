@@ -10,7 +10,7 @@ import (
 
 func (s *rig) revert() {
 	s.t.Helper()
-	equal(s.t, "the revert", s.crew(func(c *Controller, done func(error)) { c.Revert(web, 0, "it is slow", done) }), nil)
+	equal(s.t, "the revert", s.crew(func(c *Controller, done func(error)) { CrewOf(c, 0).Revert(web, 0, "it is slow", done) }), nil)
 }
 
 func TestARevertKeepsWhatServesUntilItIsReplaced(t *testing.T) {

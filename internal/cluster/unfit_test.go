@@ -17,7 +17,7 @@ func revertPast(t *testing.T, machines int, spoilt ...int) (s *rig, fewest int) 
 	for _, index := range spoilt {
 		s.machines[index].data[web+" is spoilt"] = true
 	}
-	equal(t, "revert", s.crew(func(c *Controller, done func(error)) { c.Revert(web, 2, "it is slow", done) }), nil)
+	equal(t, "revert", s.crew(func(c *Controller, done func(error)) { CrewOf(c, 0).Revert(web, 2, "it is slow", done) }), nil)
 	fewest = 3
 	s.RunUntil(6*time.Hour, func() bool {
 		fewest = min(fewest, len(s.instances(web)))

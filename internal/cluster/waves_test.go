@@ -90,7 +90,7 @@ func TestACanaryListsItsTicketOnlyWhileTheGenerationRuns(t *testing.T) {
 	s.deploy(canary)
 	s.await("the ticket", func() bool { return len(s.success.Tickets) == 1 })
 	equal(t, "state", s.status().State, message.Running)
-	equal(t, "revert", s.crew(func(c *Controller, done func(error)) { c.Revert(web, 2, "it is slow", done) }), nil)
+	equal(t, "revert", s.crew(func(c *Controller, done func(error)) { CrewOf(c, 0).Revert(web, 2, "it is slow", done) }), nil)
 	s.await("the ticket's withdrawal", func() bool { return len(s.success.Tickets) == 0 })
 }
 

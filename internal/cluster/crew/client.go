@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"slices"
@@ -38,6 +39,7 @@ func Ask(ctx context.Context, controllers []string, secure *tls.Config, command 
 }
 
 func askThrough(ctx context.Context, client *http.Client, controllers []string, command Command) (Status, error) {
+	command.ID = rand.Uint64() | 1
 	// Commands are repeated through an election, and a revert must not then hit the next generation.
 	if command.Verb == Revert {
 		status, err := askLeader(ctx, client, controllers, Command{Verb: Look})

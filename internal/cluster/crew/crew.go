@@ -41,6 +41,9 @@ const (
 
 // Command is one thing that the crew asks. The answer to each is the Status.
 type Command struct {
+	// ID stays the same while the command is repeated, so that it takes effect once.
+	ID uint64 `json:"id,omitempty"`
+
 	Verb    Verb   `json:"verb"`
 	App     string `json:"app,omitempty"`
 	Machine int    `json:"machine,omitempty"`
@@ -114,13 +117,14 @@ func serve(l loop.Loop, act func(Command, func(Status, error))) http.Handler {
 
 func obey(controller *cluster.Controller, command Command, done func(error)) {
 	actions := map[Verb]message.Action{Drain: message.Drain, Retire: message.Retire, Enlist: message.Enlist, Adopt: message.Adopt, Discard: message.Discard}
+	crew := cluster.CrewOf(controller, command.ID)
 	switch command.Verb {
 	case Look:
 		done(nil)
 	case Hold:
-		controller.Hold(command.App, command.Reason, done)
+		crew.Hold(command.App, command.Reason, done)
 	case Release:
-		controller.Hold(command.App, "", done)
+		crew.Hold(command.App, "", done)
 	case Override:
 		if command.StartAnyway {
 			controller.StartAnyway(command.Reason, done)
@@ -128,15 +132,15 @@ func obey(controller *cluster.Controller, command Command, done func(error)) {
 			controller.Override(command.Reason, done)
 		}
 	case Revert:
-		controller.Revert(command.App, command.Generation, command.Reason, done)
+		crew.Revert(command.App, command.Generation, command.Reason, done)
 	case Drain, Retire, Enlist:
 		if command.Verb == Retire && !command.SwitchedOff {
-			controller.Retire(command.Machine, done)
+			crew.Retire(command.Machine, done)
 		} else {
-			controller.Assign(command.Machine, actions[command.Verb], done)
+			crew.Assign(command.Machine, actions[command.Verb], done)
 		}
 	case Adopt, Discard:
-		controller.Decide(message.Request{Action: actions[command.Verb], App: command.App, Machine: command.Machine, Replica: command.Replica}, done)
+		crew.Decide(message.Request{Action: actions[command.Verb], App: command.App, Machine: command.Machine, Replica: command.Replica}, done)
 	default:
 		done(fmt.Errorf("this controller's version does not know %q", command.Verb))
 	}

@@ -14,8 +14,11 @@ type crewLog struct {
 	Dropped int `cbor:"2,keyasint,omitempty"`
 }
 
-// with adds an action, unless it repeats the last, as the crew's command does after an election.
+// with adds an action, unless it is there already, or does the same as the last.
 func (l crewLog) with(action message.CrewAction) crewLog {
+	if l.index(action.ID) >= 0 {
+		return l
+	}
 	if n := len(l.Actions); n > 0 {
 		if last := l.Actions[n-1]; last.Action == action.Action && last.App == action.App && last.Detail == action.Detail {
 			return l

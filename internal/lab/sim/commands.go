@@ -143,17 +143,17 @@ func (c *commander) giveAsCrew(command usage.Command) {
 	}
 	switch command.Verb {
 	case usage.Hold:
-		leader.Hold(command.App, "docking", done)
+		cluster.CrewOf(leader, 0).Hold(command.App, "docking", done)
 	case usage.Release:
-		leader.Hold(command.App, "", done)
+		cluster.CrewOf(leader, 0).Hold(command.App, "", done)
 	case usage.Revert:
-		leader.Revert(command.App, 0, "it is slow", done)
+		cluster.CrewOf(leader, 0).Revert(command.App, 0, "it is slow", done)
 	case usage.Adopt, usage.Discard:
-		leader.Decide(message.Request{Action: actions[command.Verb], App: command.App, Machine: command.Machine}, done)
+		cluster.CrewOf(leader, 0).Decide(message.Request{Action: actions[command.Verb], App: command.App, Machine: command.Machine}, done)
 	case usage.Retire:
-		leader.Retire(command.Machine, done)
+		cluster.CrewOf(leader, 0).Retire(command.Machine, done)
 	default:
-		leader.Assign(command.Machine, actions[command.Verb], done)
+		cluster.CrewOf(leader, 0).Assign(command.Machine, actions[command.Verb], done)
 	}
 }
 

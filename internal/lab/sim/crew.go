@@ -35,7 +35,7 @@ func (r *run) hold(h Hold) {
 	r.crewHeld = append(r.crewHeld, h.Cluster)
 	command := func(at time.Duration, reason string, then func()) {
 		r.askControllers(h.Cluster, at, func(c *cluster.Controller, succeeded func()) {
-			c.Hold("", reason, func(err error) {
+			cluster.CrewOf(c, 0).Hold("", reason, func(err error) {
 				if err == nil {
 					r.world.Logger("lab").Info("the crew's hold", "cluster", h.Cluster, "reason", reason)
 					succeeded()
@@ -57,7 +57,7 @@ func (r *run) keepLifted(name string) {
 	r.world.After(4*time.Hour, func() {
 		for index := range r.controllers(name) {
 			if n := r.controllerOf(name, index); n != nil && n.host.Reachable() && n.controller != nil {
-				n.controller.Hold("", "", func(error) {}) // it is tried again
+				cluster.CrewOf(n.controller, 0).Hold("", "", func(error) {}) // it is tried again
 			}
 		}
 		r.keepLifted(name)
