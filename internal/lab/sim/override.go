@@ -66,7 +66,7 @@ func (r *run) retire(o Override) {
 		given = r.commander.note(usage.Command{At: r.now(), Verb: usage.Retire, Clusters: []string{o.Cluster}, Crew: true, Machine: o.Gone[0], SwitchedOff: true})
 	}
 	r.askControllers(o.Cluster, r.now(), func(c *cluster.Controller, succeeded func()) {
-		c.Assign(o.Gone[0], message.Retire, func(err error) {
+		cluster.CrewOf(c, 0).Assign(o.Gone[0], message.Retire, func(err error) {
 			if err == nil {
 				given.To = r.now()
 			}

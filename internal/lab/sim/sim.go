@@ -336,12 +336,18 @@ func (r *run) play(ctx context.Context, ambushes []Ambush) error {
 		return nil
 	}
 	r.readOutcomes()
-	if r.check().Err() != nil {
+	if r.check().Err() != nil || len(unnoticedImages(r)) > 0 {
 		// A cluster that lost its log may still be putting right what the ground
 		// showed as settled long ago, or be waiting for its crew.
-		r.world.Run(max(0, min(end, r.calmAfter+rescueAfter)-r.now()))
+		watchUntil := func(t time.Duration) {
+			for r.now() < t {
+				r.world.Run(min(time.Hour, t-r.now()))
+				r.lookAtImages()
+			}
+		}
+		watchUntil(min(end, r.calmAfter+rescueAfter))
 		r.rescue()
-		r.world.Run(max(0, end-r.now()))
+		watchUntil(end)
 		r.readOutcomes()
 	}
 	return nil
@@ -370,7 +376,7 @@ func (r *run) finish() *Outcome {
 	r.gather()
 	r.checkFetches()
 	r.checkOutboxes()
-	r.checkImages()
+	r.findings = append(r.findings, unnoticedImages(r)...)
 	r.checkShares()
 	r.checkHealed()
 	r.checkLogbooks()

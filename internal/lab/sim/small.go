@@ -10,6 +10,7 @@ import (
 	"lodestar/internal/lab/record"
 	"lodestar/internal/lab/scenario"
 	"lodestar/internal/lab/score"
+	"lodestar/internal/lab/usage"
 	"lodestar/internal/lab/world"
 	"lodestar/internal/platform/lan"
 	"lodestar/internal/protocol/message"
@@ -80,12 +81,11 @@ func (r *run) grow(g Growth) {
 
 // aloneUntil gives each small cluster the time by which its growth must have given it more keepers, if it has grown.
 func (r *run) aloneUntil() map[string]time.Duration {
-	const joining = 20 * time.Minute
 	until := map[string]time.Duration{}
 	for name := range r.scenario.Small {
 		until[name] = math.MaxInt64
 		if r.grown[name] > 0 {
-			until[name] = r.grown[name] + joining
+			until[name] = r.grown[name] + usage.Joining
 		}
 	}
 	return until
@@ -122,8 +122,8 @@ func (r *run) lookAtImages() {
 	}
 }
 
-// checkImages demands that a site finds out, if the ground had shown a hook that its image knows nothing of.
-func (r *run) checkImages() {
+// unnoticedImages demands that a site finds out, if the ground had shown a hook that its image knows nothing of.
+func unnoticedImages(r *run) (findings []score.Finding) {
 	events := r.log.Events()
 	for _, i := range r.images {
 		f := i.fault
@@ -141,7 +141,8 @@ func (r *run) checkImages() {
 			return earlier.Kind == scenario.Wipe && earlier.Target == f.Target && earlier.At >= i.led
 		})
 		if !i.noticed && !empty && !lostAgain && r.restorer.lost == 0 && slices.ContainsFunc(events, forgotten) {
-			r.findings = append(r.findings, score.Finding{Promise: score.Ordered, Text: fmt.Sprintf("%s was put back at %.0f s, and nobody noticed", f.Target.Site, f.At.Seconds())})
+			findings = append(findings, score.Finding{Promise: score.Ordered, Text: fmt.Sprintf("%s was put back at %.0f s, and nobody noticed", f.Target.Site, f.At.Seconds())})
 		}
 	}
+	return findings
 }

@@ -189,6 +189,19 @@ func (p *placement) mayAwaitModel(in *intent, status message.AppStatus) bool {
 	return tied && slices.ContainsFunc(p.apps[Model].intents, func(later *intent) bool { return later.Generation > runs.Generation && later.From <= in.To })
 }
 
+// awaitsEarlierModel reports whether code was rolled back past the commit of the model that runs, and status asks for
+// the model to follow. The cluster must never have served with one of that code's own commit, or have had several since.
+func (p *placement) awaitsEarlierModel(in *intent, look Look) bool {
+	model := p.apps[Model]
+	next := first(model.intents, func(files *intent) bool { return files.With != nil && files.With.Generation > in.origin.Generation })
+	if in.Verb != Rollback || next == nil || !strings.Contains(look.app(p.app).Note, "roll those back too") {
+		return false
+	}
+	ran := only(model.intents, func(files *intent) bool { return model.shownAs(files, message.Running) != Never })
+	since := only(ran, func(files *intent) bool { return files.Generation >= next.Generation })
+	return len(since) > 0 && (len(since) == len(ran) || len(since) > 2)
+}
+
 // answersFor is false for an instance whose model was failed for it. The manual has that go back first.
 func (p *placement) answersFor(process *Process) bool {
 	model := p.apps[Model]

@@ -21,7 +21,7 @@ func (p *placement) checkStarts() {
 		case in == nil:
 			p.broke(score.Saved, process.From, "%v started, which was never saved for this cluster", process)
 		case in.origin != nil && in.origin.Version == process.Version:
-		case !p.mayBeGood(process.Version, process.From) && p.predecessor(process) == nil && !p.displaced(process):
+		case !p.mayBeGood(process.Version, process.From) && p.predecessor(process) == nil && !p.displaced(process) && !p.resumed(in, process):
 			p.broke(score.Whole, process.From, "%v started, which is neither intended nor was ever good", process)
 		}
 	}
@@ -37,6 +37,21 @@ func (p *placement) displaced(process *Process) bool {
 		brought := in.Generation < process.Generation && in.origin != nil && in.origin.Version == process.Version
 		return brought && in.Staged == 0 && in.wave <= 1 && p.outcome(in.Generation).State != api.StateFailed
 	})
+}
+
+// resumed reports whether a process is of a return that was left to the cluster, and of the deploy that was still rolling out
+// there, since the one that is undone never began.
+func (p *placement) resumed(back *intent, process *Process) bool {
+	if back.origin != nil || back.LastGood || back.Verb != Rollback && back.Verb != Cancel {
+		return false
+	}
+	earlier := only(p.intents, func(in *intent) bool { return in.Generation < back.Generation })
+	begun := only(earlier, func(in *intent) bool { return p.began(in) != Never })
+	if len(begun) == 0 {
+		return false
+	}
+	last := begun[len(begun)-1]
+	return last != earlier[len(earlier)-1] && last.Verb == Deploy && last.Version == process.Version && !turnedBack(p, last)
 }
 
 // worked reports whether a version's command had been healthy here, or had succeeded, by some time.

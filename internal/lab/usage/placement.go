@@ -105,7 +105,7 @@ func (p *placement) checkRestarts() {
 			continue
 		}
 		adopted := slices.ContainsFunc(p.given(t, Adopt), func(g *Given) bool { return p.mayHaveActed(g, old.Stopped-orderTime, t) })
-		if p.holdAt(old.Stopped) != nil && !adopted {
+		if p.holdAt(min(old.Stopped, t)) != nil && !adopted { // under maxSurge the start comes first
 			p.broke(score.Ordered, t, "%v is a restart during the crew's hold", process)
 		}
 		replaced[process.Machine]++

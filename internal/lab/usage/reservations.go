@@ -26,15 +26,21 @@ func (p *placement) mayBeCrowdedOut(s Settings) bool {
 	})
 }
 
-// crowdedMachines counts those on which the other app has lately left some settings no room.
+// crowdedMachines counts those on which the other app has lately left some settings no room, or keeps that room for its revert.
 func (p *placement) crowdedMachines(s Settings, t time.Duration) int {
 	other, machines := p.apps[Other(p.app)], map[int]bool{}
+	fallback := other.lastGood(t - mending)
 	for _, o := range other.processes {
-		if o.From <= t && o.To > t-mending && s.fits(o.Machine) && s.overfills(other.reserved(o), o.Machine) {
+		kept := fallback != nil && o.Generation == fallback.Generation && !o.Once && other.onProbation(t)
+		if o.From <= t && (o.To > t-mending || kept) && s.fits(o.Machine) && s.overfills(other.reserved(o), o.Machine) {
 			machines[o.Machine] = true
 		}
 	}
 	return len(machines)
+}
+
+func (p *placement) onProbation(t time.Duration) bool {
+	return slices.ContainsFunc(p.looksAround(t-mending, t), func(l Look) bool { return l.app(p.app).Probation.Open() })
 }
 
 // mayMisfitHome reports whether a replica must stay on a machine that may lack its label or its devices.

@@ -107,7 +107,7 @@ func (p *placement) mayWait(in *intent, reason message.Reason, look Look, status
 		return heldBack && in != p.intents[len(p.intents)-1] || p.lost(in.Given)
 	case message.ForNeed:
 		if in.origin != nil && in.origin.settings.Uses {
-			return p.mayAwaitModel(in, look.app(Model))
+			return p.mayAwaitModel(in, look.app(Model)) || p.awaitsEarlierModel(in, look)
 		}
 		needed := p.apps[Other(p.app)]
 		runs := needed.intent(look.app(needed.app).Generation)
@@ -121,7 +121,8 @@ func (p *placement) mayWait(in *intent, reason message.Reason, look Look, status
 		return in.First
 	case message.ForDecision:
 		runsOnce := in.settings.Hook != "" || in.settings.Job && in.settings.Every == 0
-		if in.Required && runsOnce && p.changedEpoch(in.From, p.log.Now) { // its own hook, or its one run, may have been made
+		rebuilt := p.changedEpoch(in.From, p.log.Now) || p.overridden(in.From, p.log.Now)
+		if in.Required && runsOnce && rebuilt { // its own hook, or its one run, may have been made
 			return true
 		}
 		return slices.ContainsFunc(p.intents, func(required *intent) bool {

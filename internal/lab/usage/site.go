@@ -22,6 +22,8 @@ const (
 	mending = 20 * time.Minute
 	// rejoining is how long a node needs to find the others and catch up, while nothing hinders any.
 	rejoining = 2 * time.Minute
+	// Joining is how long a small cluster needs for its new controllers to vote.
+	Joining = 20 * time.Minute
 )
 
 // site is one cluster, and what may excuse it.
@@ -93,7 +95,11 @@ var (
 func (s *site) mayHaveForgotten(from, to time.Duration) bool {
 	lost := only(s.faults, func(f scenario.Fault) bool { return slices.Contains(losingDisk, f.Kind) && touches(f, from, to) })
 	sole := slices.ContainsFunc(lost, s.hitsLoneVoter)
-	return s.tooManyAtOnce(lost) || sole || slices.ContainsFunc(s.log.Overrides[s.cluster], func(t time.Duration) bool { return from <= t && t <= to })
+	return s.tooManyAtOnce(lost) || sole || s.overridden(from, to)
+}
+
+func (s *site) overridden(from, to time.Duration) bool {
+	return slices.ContainsFunc(s.log.Overrides[s.cluster], func(t time.Duration) bool { return from <= t && t <= to })
 }
 
 // tooManyAtOnce reports whether some faults left more keepers without their disks at one moment than the cluster bears.
@@ -131,7 +137,13 @@ func (s *site) caughtUp(loss scenario.Fault) time.Duration {
 }
 
 func (s *site) hitsLoneVoter(f scenario.Fault) bool {
-	return f.Target.Role == scenario.Controller && f.At < s.log.AloneUntil[s.cluster]
+	until := s.log.AloneUntil[s.cluster]
+	for _, out := range s.faults { // new controllers cannot join one that is out of reach
+		if out.Target == f.Target && hindersNodes(out) && until != 0 && out.At < until-Joining+rejoining && until < out.At+out.For {
+			until = out.At + out.For + rejoining
+		}
+	}
+	return f.Target.Role == scenario.Controller && f.At < until
 }
 
 // onOldImages reports whether all of a cluster's computers, or its only keeper, have been put back with nobody's word
@@ -201,7 +213,7 @@ func (s *site) justEnlisted(machine int, t time.Duration) bool {
 }
 
 // mayHaveActed reports whether the cluster may have carried out a one-off request in some time. Its
-// answer to the ground says when it did, by its own clock. A cluster that has forgotten one does it again.
+// answer to the ground says when it did, by its own clock. A cluster that has forgotten one does it again, and answers for that time.
 func (s *site) mayHaveActed(g *Given, from, to time.Duration) bool {
 	answer := first(s.log.Ground.Requests[g.Request].Clusters, func(a api.Answer) bool { return a.Name == s.cluster })
 	switch {
@@ -209,9 +221,9 @@ func (s *site) mayHaveActed(g *Given, from, to time.Duration) bool {
 		return false
 	case g.Crew:
 		return g.To >= from
-	case answer.Time == nil || s.skewed() || s.mayHaveForgotten(g.From, to):
+	case answer.Time == nil || s.skewed():
 		return true
 	}
 	acted := answer.Time.Sub(scenario.Epoch)
-	return from <= acted+time.Second && acted <= to+orderTime
+	return from <= acted+time.Second && acted <= to+orderTime || s.mayHaveForgotten(g.From, max(to, acted))
 }
