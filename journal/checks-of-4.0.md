@@ -60,7 +60,7 @@ The last three fixes, of undone commits, came after the fault run and the cases,
 | `paths/firefox-trusts-the-ground` | `certutil` is not installed. So the limited authority has not been tried in a browser |
 | `roles/alert-of-a-halted-group-names-no-hidden-app`, `verdicts/cancel-starts-nothing-new` and `dead-canary-opens-no-wave` | Their set-ups failed at a load of about 100, and are not traced. They then passed seven, one and one further runs |
 
-**The fault run,** on bca2fe65 with `--jobs 11` and the fresh seed 439353, had 25,624 operations and 3,745 faults. 117 promises held, and **one broke.** The replaced rules of P97 and P202 held, and so did `released`. The plants were not run. In `crashes`, one hold of the crew's has two audit entries (P116). The command line repeated it for three seconds while no controller would answer. The leader took one attempt at 46:09 and another at 48:29, in fleet time. By the code, an attempt that is recorded and then loses its leader is answered as "not the leader", and a crew's command has no id by which its repeat could be known. That code is unchanged since the last run. **It is not fixed:** it needs a request id for every verb.
+**The fault run,** on bca2fe65 with `--jobs 11` and the fresh seed 439353, had 25,624 operations and 3,745 faults. 117 promises held, and **one broke.** The replaced rules of P97 and P202 held, and so did `released`. The plants were not run. In `crashes`, one hold of the crew's has two audit entries (P116). The command line repeated it for three seconds while no controller would answer. The leader took one attempt at 46:09 and another at 48:29, in fleet time. By the code, an attempt that is recorded and then loses its leader is answered as "not the leader", and a crew's command has no id by which its repeat could be known. That code is unchanged since the last run. Each command [has an id](single-fixes.md) now.
 
 **Two testers** had about 40 and 30 minutes, and made six finds. All came from this work, and all are fixed: two of archives cut to one processor, a rollback on a full disk, a chosen hotfix under `--to`, a label that a directory undid, and a build that was never sent ahead. Three fault runs of theirs, with 1,661 commands and 203 faults, broke nothing. They did not try Kubernetes, signed apps, the console, paid links, throttled disks or a decoder that answers wrongly. The two changes to the link's repair came after them, the cases and the fault run. The second also came after the fresh seeds below, and the table of lateness.
 
@@ -69,14 +69,19 @@ The last three fixes, of undone commits, came after the fault run and the cases,
 
 | Seeds | The checker says |
 |---|---|
-| 92200539 | A stateful replica started on another machine, without its data |
-| 92200995 | A release started that was neither intended nor ever good |
 | 92200245 | An instance has another model than status names. **Mended:** the right files ran, but "it keeps release ..." was withheld while a replica lacked a machine, since the ground takes a note there for the cause. From level 4 it is shown, with a code that says it is none (`TestAUserThatLacksAMachineStillSaysWhichFilesItKeeps`) |
 | 92201329 | An instance restarted under a hold |
 | 92200593 | A generation began outside its window. **The checker's:** it knew that an app which is down after a loss waits for no window, but not that silent keepers count as one. Mended |
 | 92201449 | A generation began in a freeze. **The checker's:** a cancellation went back to a deploy with `--break-freeze` that had yet to begin, and rightly kept its leave. Mended |
-| 92201690 | A site was put back, and nobody noticed |
-| 92200407, 92201269 | Nothing starts, though nothing was forgotten; the last serving replica was stopped |
-| 92201165, 92201679 | A generation waits with no cause |
 | 92201204, 92201712 | An operation was refused within the quota |
-| 92200257 | An outbox's newest crate is on no computer of the site |
+| 92200539 | A stateful replica started without its data. **The checker's:** a `retire` had moved it, and the site then lost every disk and answered for the request's repeat. The checker took that answer's time for the first |
+| 92200995 | A release started that was neither intended nor good. **The checker's:** a rollback undid a deploy that had never begun, so the cluster went on with its stuck first install |
+| 92201329 | An instance restarted under a hold. **The checker's:** under `maxSurge` its successor had started before the hold, and only the old one's stop came after |
+| 92201690 | A site was put back, and nobody noticed. **The lab's:** the site noticed at its next contact, in the run's tail, where the lab had stopped looking |
+| 92200407 | Nothing started, though nothing was forgotten. **The checker's:** a lone controller was cut off from before its site grew until it lost its disk, so it had still been the only voter |
+| 92201269 | The last serving replica was stopped. **The checker's:** it was the only one with room, since another app on probation kept the GPUs for its revert |
+| 92201165 | A generation waits with no cause. **The checker's:** code was rolled back to a commit whose model that site had never had, and status said so |
+| 92201679 | The same. **The checker's:** a required job waits for an operator after the crew's override, which needs no new epoch |
+| 92200257 | An outbox's newest crate is on no computer. **The product's, and open:** as in seed 610034, the second computer was frozen, the crate was taken once it was home, and the first disk was then damaged. The ground has the file |
+
+Each excuse has a planted log that it covers, and one just beyond it (`usage/excuses_test.go`).
