@@ -191,7 +191,7 @@ func (p *placement) mayAwaitModel(in *intent, status message.AppStatus) bool {
 
 // awaitsEarlierModel reports whether code was rolled back past the commit of the model that runs, and status asks for
 // the model to follow. The cluster must never have served with one of that code's own commit, or have had several since.
-func (p *placement) awaitsEarlierModel(in *intent, look Look) bool {
+func awaitsEarlierModel(p *placement, in *intent, look Look) bool {
 	model := p.apps[Model]
 	next := first(model.intents, func(files *intent) bool { return files.With != nil && files.With.Generation > in.origin.Generation })
 	if in.Verb != Rollback || next == nil || !strings.Contains(look.app(p.app).Note, "roll those back too") {

@@ -21,7 +21,7 @@ func (p *placement) checkStarts() {
 		case in == nil:
 			p.broke(score.Saved, process.From, "%v started, which was never saved for this cluster", process)
 		case in.origin != nil && in.origin.Version == process.Version:
-		case !p.mayBeGood(process.Version, process.From) && p.predecessor(process) == nil && !p.displaced(process) && !p.resumed(in, process):
+		case !p.mayBeGood(process.Version, process.From) && p.predecessor(process) == nil && !p.displaced(process) && !resumed(p, in, process):
 			p.broke(score.Whole, process.From, "%v started, which is neither intended nor was ever good", process)
 		}
 	}
@@ -41,7 +41,7 @@ func (p *placement) displaced(process *Process) bool {
 
 // resumed reports whether a process is of a return that was left to the cluster, and of the deploy that was still rolling out
 // there, since the one that is undone never began.
-func (p *placement) resumed(back *intent, process *Process) bool {
+func resumed(p *placement, back *intent, process *Process) bool {
 	if back.origin != nil || back.LastGood || back.Verb != Rollback && back.Verb != Cancel {
 		return false
 	}

@@ -31,7 +31,7 @@ func (p *placement) crowdedMachines(s Settings, t time.Duration) int {
 	other, machines := p.apps[Other(p.app)], map[int]bool{}
 	fallback := other.lastGood(t - mending)
 	for _, o := range other.processes {
-		kept := fallback != nil && o.Generation == fallback.Generation && !o.Once && other.onProbation(t)
+		kept := fallback != nil && o.Generation == fallback.Generation && !o.Once && onProbation(other, t)
 		if o.From <= t && (o.To > t-mending || kept) && s.fits(o.Machine) && s.overfills(other.reserved(o), o.Machine) {
 			machines[o.Machine] = true
 		}
@@ -39,7 +39,7 @@ func (p *placement) crowdedMachines(s Settings, t time.Duration) int {
 	return len(machines)
 }
 
-func (p *placement) onProbation(t time.Duration) bool {
+func onProbation(p *placement, t time.Duration) bool {
 	return slices.ContainsFunc(p.looksAround(t-mending, t), func(l Look) bool { return l.app(p.app).Probation.Open() })
 }
 

@@ -107,7 +107,7 @@ func (p *placement) mayWait(in *intent, reason message.Reason, look Look, status
 		return heldBack && in != p.intents[len(p.intents)-1] || p.lost(in.Given)
 	case message.ForNeed:
 		if in.origin != nil && in.origin.settings.Uses {
-			return p.mayAwaitModel(in, look.app(Model)) || p.awaitsEarlierModel(in, look)
+			return p.mayAwaitModel(in, look.app(Model)) || awaitsEarlierModel(p, in, look)
 		}
 		needed := p.apps[Other(p.app)]
 		runs := needed.intent(look.app(needed.app).Generation)
