@@ -73,7 +73,7 @@ The last three fixes, of undone commits, came after the fault run and the cases,
 | 92201329 | An instance restarted under a hold |
 | 92200593 | A generation began outside its window. **The checker's:** it knew that an app which is down after a loss waits for no window, but not that silent keepers count as one. Mended |
 | 92201449 | A generation began in a freeze. **The checker's:** a cancellation went back to a deploy with `--break-freeze` that had yet to begin, and rightly kept its leave. Mended |
-| 92201204, 92201712 | An operation was refused within the quota |
+| 92201204, 92201712 | An operation was refused within the quota. **The checker was wrong, and is mended.** Each was a rollback of the first release that a site had begun since its install or removal, as the crew's hold had kept the one before from running. The ground rightly had nothing to return to |
 | 92200539 | A stateful replica started without its data. **The checker's:** a `retire` had moved it, and the site then lost every disk and answered for the request's repeat. The checker took that answer's time for the first |
 | 92200995 | A release started that was neither intended nor good. **The checker's:** a rollback undid a deploy that had never begun, so the cluster went on with its stuck first install |
 | 92201329 | An instance restarted under a hold. **The checker's:** under `maxSurge` its successor had started before the hold, and only the old one's stop came after |

@@ -62,6 +62,7 @@ func (c *checker) checkAnswers(events []record.Event) {
 		switch {
 		case tooBig && generation != refused:
 			c.broke(NeverDropped, "op %d was saved although it is over the quota", op.Line)
+		case !tooBig && generation == refused && c.hasNoWayBack(op, events):
 		case !tooBig && generation == refused:
 			c.broke(NeverDropped, "op %d was refused although it is within the quota", op.Line)
 		case !tooBig:

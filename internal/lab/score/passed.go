@@ -25,10 +25,9 @@ func (c *checker) rollbackVersion(h *history, op *scenario.Op, generation uint64
 		named = h.intents[at].version
 	}
 	for _, in := range slices.Backward(h.beforeLatest()) {
-		held := slices.ContainsFunc(h.site.holds, func(hold stretch) bool { return hold.from <= op.At.Seconds() && hold.to >= in.floor })
 		if in.version == named {
 			return named
-		} else if leftTrace(h, in, events) || !held {
+		} else if !heldThroughout(h, in, op, events) {
 			return usual
 		}
 	}
@@ -36,6 +35,28 @@ func (c *checker) rollbackVersion(h *history, op *scenario.Op, generation uint64
 		return named
 	}
 	return usual
+}
+
+// hasNoWayBack reports whether an op is a rollback of the first release that one of its clusters has begun, since
+// all before it, back to a removal, waited under the crew's hold. The ground is right to refuse that.
+func (c *checker) hasNoWayBack(op *scenario.Op, events []record.Event) bool {
+	return op.Kind == scenario.Rollback && slices.ContainsFunc(op.Clusters, func(cluster string) bool {
+		h := c.history(placement{cluster, op.App})
+		for _, in := range slices.Backward(h.beforeLatest()) {
+			if in.version == nothing {
+				return true
+			} else if !heldThroughout(h, in, op, events) {
+				return false
+			}
+		}
+		return !h.preinstalled
+	})
+}
+
+// heldThroughout reports whether an intent never began, and met a hold that the crew had placed before a rollback.
+func heldThroughout(h *history, in *intent, rollback *scenario.Op, events []record.Event) bool {
+	held := slices.ContainsFunc(h.site.holds, func(hold stretch) bool { return hold.from <= rollback.At.Seconds() && hold.to >= in.floor })
+	return held && !leftTrace(h, in, events)
 }
 
 func leftTrace(h *history, in *intent, events []record.Event) bool {

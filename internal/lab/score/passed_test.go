@@ -65,3 +65,42 @@ func TestARequestForADeployExcusesNothingOnAClusterThatKeptItsRecord(t *testing.
 		t.Errorf("the findings were %v, and are %v", without, with)
 	}
 }
+
+func TestARollbackMayBeRefusedOnlyIfAHoldKeptAllBeforeItFromBeginning(t *testing.T) {
+	for name, test := range map[string]struct {
+		heldUntil                    float64
+		preinstalled, began, excused bool
+	}{
+		"held":                       {heldUntil: 1500, excused: true},
+		"released before it arrived": {heldUntil: 500},
+		"begun all the same":         {heldUntil: 1500, began: true},
+		"installed before":           {heldUntil: 1500, preinstalled: true},
+	} {
+		withRollback := maps.Clone(files)
+		withRollback[scenario.OpsFile] = []byte(`{"at":"100s","op":"deploy","app":"a","version":1,"change":0,"clusters":["c"],"priority":"routine"}
+{"at":"200s","op":"deploy","app":"a","version":2,"change":0,"clusters":["c"],"priority":"routine"}
+{"at":"2000s","op":"rollback","app":"a","clusters":["c"],"priority":"urgent"}`)
+		if !test.preinstalled {
+			withRollback[scenario.HeaderFile] = []byte(strings.Replace(string(files[scenario.HeaderFile]), ", preinstalled: [c]", "", 1))
+		}
+		s, err := withRollback.Parse("tiny")
+		if err != nil {
+			t.Fatal(err)
+		}
+		events := []record.Event{
+			correct()["run"],
+			{Kind: record.Saved, T: 101, Line: 1, Generation: 2},
+			{Kind: record.Saved, T: 201, Line: 2, Generation: 3},
+			{Kind: record.Refused, T: 2001, Line: 3},
+			{Kind: record.Held, Asked: 10, T: test.heldUntil, Cluster: "c"},
+		}
+		if test.began {
+			events = append(events, hook(1060, 2))
+		}
+		if found := score.Check(s, events).Broken; test.excused == slices.ContainsFunc(found, func(f score.Finding) bool {
+			return strings.Contains(f.Text, "was refused")
+		}) {
+			t.Errorf("%s: the findings are %v", name, found)
+		}
+	}
+}
