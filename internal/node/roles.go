@@ -119,7 +119,7 @@ func (p *process) startGround(ctx context.Context) error {
 		return err
 	}
 	group, peers := p.group(ctx), server.Peers{Client: p.siteClient(), Locate: func() []string { return slices.Delete(p.holderURLs(), place, place+1) }}
-	uploaders := &server.Uploaders{Peers: peers}
+	uploaders := &server.Uploaders{Peers: peers, Dir: p.dataPath("archives")}
 	read := layers.Memory{Dir: p.dataPath("layers"), Client: peers.Client, Peers: peers.Locate}
 	heaplimit.Allow(garbageAtLoad)
 	g, err := ground.New(ground.Config{

@@ -101,9 +101,7 @@ func (a Alerter) drain(ctx context.Context, id string, p *poster) {
 		if next.event != nil {
 			err := a.post(ctx, *next, p.begun)
 			taken = err == nil
-			if givenUp := q.record(*next.event, err, time.Now()); givenUp {
-				a.Log.Warn("a webhook refuses an event for good", "webhook", id, "alert", next.event.Alert.Key(), "error", err)
-			}
+			q.record(*next.event, err, time.Now())
 			if isGone(err) {
 				failure = gone
 			} else if err != nil && q.failures(*next.event) > failuresBorne {

@@ -12,10 +12,8 @@ import (
 const (
 	// longestAsked bounds a Retry-After, and patience is how long a refused event holds back its alert's end once later ones are taken.
 	longestAsked, patience = time.Hour, time.Hour
-	// mostRefused bounds the events that are passed over. So many show that the fault is the receiver's.
+	// mostRefused bounds the events that are passed over since the last that was taken. So many show that the fault is the receiver's.
 	mostRefused = 200
-	// mostKept bounds those that are repeated beyond patience, so that they never add up to mostRefused and stop all others.
-	mostKept = mostRefused / 2
 )
 
 // queue decides which of a webhook's events to post next. Each round begins with the oldest,
@@ -60,7 +58,7 @@ func (q *queue) failures(event ledger.Event) int { return q.tried[event.Serial()
 
 // next picks among the waiting events, oldest first. It returns nil at the end of a round.
 func (q *queue) next(events iter.Seq[ledger.Event]) (leastTried *ledger.Event) {
-	refused, waiting, undecided := 0, map[string]bool{}, map[string]bool{}
+	refused, inARow, waiting, undecided := 0, 0, map[string]bool{}, map[string]bool{}
 	clear(q.settled) // the ledger may have moved events up
 	for event := range events {
 		key, tried := event.Alert.Key(), q.tried[event.Serial()]
@@ -70,7 +68,7 @@ func (q *queue) next(events iter.Seq[ledger.Event]) (leastTried *ledger.Event) {
 			continue
 		case q.round.pause == 0:
 			return &event
-		case !q.round.passing || refused == mostRefused:
+		case !q.round.passing || inARow == mostRefused:
 			return leastTried
 		case event.Ended && waiting[key]: // an end waits for its beginning
 		case undecided[key]: // if a frozen receiver woke to take this one, the earlier would be lost
@@ -80,19 +78,24 @@ func (q *queue) next(events iter.Seq[ledger.Event]) (leastTried *ledger.Event) {
 			leastTried = &event
 		}
 		refused++
+		if !q.wasPassed(event) {
+			inARow++
+		}
 		waiting[key] = waiting[key] || !tried.stuck
 		undecided[key] = undecided[key] || tried.silent && tried.passed.IsZero()
 	}
 	return leastTried
 }
 
-// record takes the result of a post, and reports whether its event is now given up.
-func (q *queue) record(event ledger.Event, err error, now time.Time) (givenUp bool) {
+func (q *queue) wasPassed(event ledger.Event) bool { return event.Passed || event.Serial() < q.newest }
+
+// record takes the result of a post.
+func (q *queue) record(event ledger.Event, err error, now time.Time) {
 	serial := event.Serial()
 	if err == nil {
 		q.newest = max(q.newest, serial)
 		q.settle(event)
-		return false
+		return
 	}
 	answer, _ := errors.AsType[refusal](err)
 	tried := q.tried[serial]
@@ -105,18 +108,13 @@ func (q *queue) record(event ledger.Event, err error, now time.Time) (givenUp bo
 		q.round.passing = tried.failures == 1
 	}
 	q.round = round{pause: max(q.round.pause, min(answer.pause, longestAsked)), passing: q.round.passing && q.ofEvent}
-	if wasPassed := serial < q.newest || event.Moved > 0; wasPassed && q.ofEvent {
+	if q.wasPassed(event) && q.ofEvent {
 		if tried.passed.IsZero() {
 			tried.passed = now
 		}
 		tried.stuck = now.Sub(tried.passed) >= patience
-		givenUp = tried.stuck && len(q.tried) > mostKept
 	}
 	q.tried[serial] = tried
-	if givenUp {
-		q.settle(event)
-	}
-	return givenUp
 }
 
 // settle ends the posts of an event, and of its alert's earlier ones.

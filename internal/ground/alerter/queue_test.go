@@ -11,6 +11,7 @@ import (
 	"lodestar/api"
 	"lodestar/internal/ground/ledger"
 	lt "lodestar/internal/ground/ledger/ledgertest"
+	"lodestar/internal/protocol/level"
 )
 
 // delivery is a webhook's queue, in a ledger, and the leader that posts it.
@@ -100,22 +101,25 @@ func TestAnAlertThatWasRefusedForAWeekIsStillDeliveredAndNoOtherTwice(t *testing
 }
 
 // crowd has some alerts that are refused for a while, each before one that is not. It counts those that were taken.
-func crowd(t *testing.T, pairs int, until time.Duration) (refused, others int) {
+func crowd(t *testing.T, at level.Level, pairs int, until time.Duration) (refused, others int) {
 	var script []string
 	var serials []uint64
 	for n := range pairs {
 		script, serials = append(script, fmt.Sprint("+bad", n), fmt.Sprint("+good", n)), append(serials, uint64(2*n))
 	}
-	taken, _ := deliver(t, strings.Join(script, " "), refusing(refusal{status: 400}, until, serials...))
+	taken, _ := delivery{lt.NewAt(at), 90 * time.Minute, 4 * time.Hour}.play(t, strings.Join(script, " "), refusing(refusal{status: 400}, until, serials...))
 	return strings.Count(taken, "bad"), strings.Count(taken, "good")
 }
 
 func TestRefusedEventsNeverPileUpToStopTheOthers(t *testing.T) {
-	if _, others := crowd(t, mostRefused+20, week); others != mostRefused+20 {
-		t.Errorf("it took only %d", others)
-	}
-	if refused, _ := crowd(t, mostKept, 2*patience); refused != mostKept {
-		t.Errorf("only %d were kept", refused)
+	const pairs = mostRefused + 20
+	for _, at := range []level.Level{level.Third, level.Top} {
+		if refused, others := crowd(t, at, pairs, week); refused != 0 || others != pairs {
+			t.Errorf("at level %d it took %d, and %d that it refuses", at, others, refused)
+		}
+		if refused, others := crowd(t, at, pairs, 2*patience); refused != pairs || others != pairs {
+			t.Errorf("at level %d it took %d, and %d that it had refused", at, others, refused)
+		}
 	}
 }
 

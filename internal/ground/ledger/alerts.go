@@ -67,7 +67,7 @@ type Posting struct {
 	Taken uint64 `cbor:"780,keyasint,omitempty"`
 }
 
-// Webhook is an address, and its queue: the events from First to before Next.
+// Webhook is an address, and its queue: the events from First to before Next, but for Gaps of them.
 type Webhook struct {
 	ID   string `cbor:"1,keyasint"`
 	Host string `cbor:"2,keyasint"`
@@ -82,7 +82,13 @@ type Webhook struct {
 	// Format is set, if only to the standard one, for a webhook with any settings. Those need level 3.
 	Format api.WebhookFormat `cbor:"350,keyasint,omitempty"`
 	Filter api.AlertFilter   `cbor:"351,keyasint,omitzero"`
+	// Gaps counts the events that were taken out of turn, and Passing is the latest Serial among those. Both need level 4.
+	Gaps    uint64 `cbor:"900,keyasint,omitempty"`
+	Passing uint64 `cbor:"901,keyasint,omitempty"`
 }
+
+// Waiting counts its events.
+func (w Webhook) Waiting() uint64 { return w.Next - w.First - w.Gaps }
 
 // OpenedWebhook is what a Webhook has sealed.
 type OpenedWebhook struct {
@@ -143,6 +149,8 @@ type Event struct {
 	Alert  api.Alert `cbor:"4,keyasint"`
 	// Moved is how much its Number has risen, as later events left the queue before it.
 	Moved uint64 `cbor:"780,keyasint,omitempty"`
+	// Passed is set if the receiver has taken a later event.
+	Passed bool `cbor:"-"`
 }
 
 // Serial is the Number with which it entered the queue.
@@ -207,7 +215,14 @@ func (l *Ledger) Webhook(id string) (Webhook, bool) { return get[Webhook](l.stat
 
 // Events yields what waits for a webhook, oldest first.
 func (l *Ledger) Events(hook Webhook) iter.Seq[Event] {
-	return scan[Event](l.state, eventPrefix+hook.ID+"/", oldestFirst(hook.First))
+	return func(yield func(Event) bool) {
+		for event := range scan[Event](l.state, eventPrefix+hook.ID+"/", oldestFirst(hook.First)) {
+			event.Passed = event.Moved > 0 || event.Serial() < hook.Passing
+			if !yield(event) {
+				return
+			}
+		}
+	}
 }
 
 func oldestFirst(number uint64) string { return newestFirst(^number) }
@@ -283,7 +298,7 @@ func (u *update) enqueue(hook Webhook, events []Event) {
 		event.Number, event.Time = hook.Next, u.Time
 		u.put(eventKey(hook.ID, hook.Next), event)
 		hook.Next++
-		if hook.Next-hook.First > mostEvents {
+		if hook.Waiting() > mostEvents {
 			u.dequeue(&hook, hook.First+1)
 			hook.Dropped++
 		}
@@ -291,14 +306,21 @@ func (u *update) enqueue(hook Webhook, events []Event) {
 	u.put(webhookPrefix+hook.ID, hook)
 }
 
+// dequeue drops the events before some number, and any gap that follows them.
 func (u *update) dequeue(hook *Webhook, before uint64) {
-	for ; hook.First < min(before, hook.Next); hook.First++ {
-		u.delete(eventKey(hook.ID, hook.First))
+	for ; hook.First < hook.Next; hook.First++ {
+		switch _, waits := u.state.Get(eventKey(hook.ID, hook.First)); {
+		case !waits:
+			hook.Gaps--
+		case hook.First >= before:
+			return
+		default:
+			u.delete(eventKey(hook.ID, hook.First))
+		}
 	}
 }
 
-// takeOutOfTurn removes an event, and the earlier ones of its alert, which it outdates. The others
-// before it move up, since release 3.0 cannot post a queue that has gaps.
+// takeOutOfTurn removes an event, and the earlier ones of its alert, which it outdates.
 func takeOutOfTurn(u *update, hook *Webhook, serial uint64) {
 	var front []Event
 	for event := range u.Events(*hook) {
@@ -311,16 +333,20 @@ func takeOutOfTurn(u *update, hook *Webhook, serial uint64) {
 		return
 	}
 	taken := front[len(front)-1]
-	front = slices.DeleteFunc(front, func(event Event) bool { return event.Alert.Key() == taken.Alert.Key() })
-	u.dequeue(hook, taken.Number+1-uint64(len(front)))
-	if len(front) == 0 {
+	var passed []Event
+	for _, event := range front {
+		if event.Alert.Key() != taken.Alert.Key() {
+			passed = append(passed, event)
+			continue
+		}
+		u.delete(eventKey(hook.ID, event.Number))
+		hook.Gaps++
+	}
+	if len(passed) == 0 {
 		hook.Failure = ""
 	}
-	for i, event := range front {
-		number := hook.First + uint64(i)
-		event.Number, event.Moved = number, number-event.Serial()
-		u.put(eventKey(hook.ID, number), event)
-	}
+	notePassing(u, hook, passed, taken)
+	u.dequeue(hook, hook.First)
 }
 
 func (u *update) changeWebhooks() (Result, api.AuditEntry) {

@@ -133,3 +133,17 @@ func packsDecisions(format Format) bool { return format >= fifthFormat }
 
 // readsLongCommands reports whether every replica reads Part.Long.
 func readsLongCommands(format Format) bool { return format >= fifthFormat }
+
+// notePassing marks the events that a taken one has passed. Release 3.1 reads no Webhook.Gaps, so for it they move up.
+func notePassing(u *update, hook *Webhook, passed []Event, taken Event) {
+	if u.fleet.Level(spec.GroundName) >= level.Fourth {
+		hook.Passing = max(hook.Passing, taken.Serial())
+		return
+	}
+	for i, event := range slices.Backward(passed) {
+		u.delete(eventKey(hook.ID, event.Number))
+		number := taken.Number + 1 - uint64(len(passed)-i)
+		event.Number, event.Moved = number, number-event.Serial()
+		u.put(eventKey(hook.ID, number), event)
+	}
+}

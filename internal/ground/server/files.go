@@ -80,12 +80,14 @@ func (s *Server) storeArchive(ctx context.Context, in *file) (api.Archive, error
 		runtime, built = inflate.Guess(m, chunks), left
 		return inflate.New(chunks, s.config.Layers.Memory).Images(ctx, runtime, m)
 	})
+	if err == nil {
+		err = s.config.Uploaders.noteArchive(callerOf(ctx).Name, &built, manifest.ID(), inflated.ID())
+	}
 	if errors.Is(err, release.ErrInvalid) {
 		return api.Archive{}, api.Errorf(api.Invalid, "%s: %v", in.Name, err)
 	} else if err != nil {
 		return api.Archive{}, api.Errorf(api.Unavailable, "this replica cannot store %s: %v", in.Name, err)
 	}
-	s.config.Uploaders.note(callerOf(ctx).Name, &built, manifest.ID(), inflated.ID())
 	archive := api.Archive{Release: manifest.ID(), Size: manifest.UniqueSize()}
 	if inflated.ID() != manifest.ID() {
 		archive.Inflated = &api.Inflated{Release: inflated.ID(), Size: inflated.UniqueSize(), Runtime: runtime}

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
@@ -8,9 +9,14 @@ import (
 	"hash"
 	"io"
 	"net/http"
+	"os"
 	"path"
+	"path/filepath"
 	"strings"
 	"sync"
+	"time"
+
+	"github.com/google/renameio/v2"
 
 	"lodestar/internal/content/digest"
 	"lodestar/internal/content/release"
@@ -25,10 +31,15 @@ const BuiltPath = UploaderPath + "built/"
 // leastRemembered is how many uploads a replica remembers. It forgets none before as many more have come.
 const leastRemembered = 50_000
 
+// keepArchives is far longer than an upload is kept for its deploy.
+const keepArchives = 24 * time.Hour
+
 // Uploaders remembers who has shown a release's archive or manifest. Viewers know its
 // id, but only one who has its files can show either. What is forgotten is asked for again.
 type Uploaders struct {
 	Peers Peers
+	// Dir keeps what archives had, since a release outlives a restart and could then be deployed unjudged.
+	Dir string
 
 	mu            sync.Mutex
 	recent, older map[digest.Sum]shown
@@ -53,8 +64,36 @@ func (u *Uploaders) note(by string, built *release.Built, releases ...digest.Sum
 	}
 }
 
-// find gives nil for an upload that it does not remember.
+// noteArchive blocks. It also forgets the archives whose releases are long gone, unless they were deployed.
+func (u *Uploaders) noteArchive(by string, built *release.Built, releases ...digest.Sum) error {
+	data, err := json.Marshal(shown{built})
+	err = cmp.Or(err, os.MkdirAll(u.Dir, 0o700))
+	kept, _ := os.ReadDir(u.Dir) // the next archive tries again
+	for _, entry := range kept {
+		if info, err := entry.Info(); err == nil && time.Since(info.ModTime()) > keepArchives {
+			_ = os.Remove(filepath.Join(u.Dir, entry.Name()))
+		}
+	}
+	for _, release := range releases {
+		err = cmp.Or(err, renameio.WriteFile(filepath.Join(u.Dir, uploadKey(by, release).String()), data, 0o600, renameio.WithTempDir(u.Dir)))
+	}
+	u.note(by, built, releases...)
+	return err
+}
+
+// find blocks, and gives nil for an upload that it does not remember.
 func (u *Uploaders) find(key digest.Sum) *shown {
+	found := u.recall(key)
+	if found != nil {
+		return found
+	}
+	if data, err := os.ReadFile(filepath.Join(u.Dir, key.String())); err != nil || json.Unmarshal(data, &found) != nil {
+		return nil
+	}
+	return found
+}
+
+func (u *Uploaders) recall(key digest.Sum) *shown {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	for _, uploads := range []map[digest.Sum]shown{u.recent, u.older} {

@@ -10,6 +10,7 @@ import (
 
 	"lodestar/api"
 	"lodestar/internal/content/digest"
+	"lodestar/internal/content/release"
 )
 
 func TestAManifestIsNotedByWhoeverReadsItToItsEnd(t *testing.T) {
@@ -25,5 +26,20 @@ func TestAManifestIsNotedByWhoeverReadsItToItsEnd(t *testing.T) {
 	}
 	if _, err := io.Copy(io.Discard, leftBehind); err != nil || !s.config.Uploaders.has(uploadKey("bo", digest.Of([]byte(manifest)))) {
 		t.Errorf("the manifest was not noted: %v", err)
+	}
+}
+
+func TestWhatAnArchiveHadOutlivesARestart(t *testing.T) {
+	dir, id := t.TempDir(), digest.Of([]byte("a release"))
+	built := &release.Built{Capabilities: map[string][]int{"bin/ping": {13}}}
+	if err := (&Uploaders{Dir: dir}).noteArchive("bo", built, id); err != nil {
+		t.Fatal(err)
+	}
+	restarted := &Uploaders{Dir: dir}
+	if found := restarted.Built("bo", id); found == nil || len(found.Capabilities["bin/ping"]) != 1 {
+		t.Errorf("after the restart it has %v", found)
+	}
+	if restarted.has(uploadKey("al", id)) {
+		t.Error("another operator is taken to have shown it")
 	}
 }

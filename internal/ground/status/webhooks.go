@@ -33,7 +33,7 @@ func (v View) Webhook(hook ledger.Webhook) api.Webhook {
 		address = &url.URL{Scheme: address.Scheme, Host: address.Host, Path: "/xxxxx"}
 	}
 	return api.Webhook{
-		ID: hook.ID, URL: address.Redacted(), Added: api.Unix(hook.Added), Waiting: hook.Next - hook.First, Dropped: hook.Dropped, Failure: hook.Failure,
+		ID: hook.ID, URL: address.Redacted(), Added: api.Unix(hook.Added), Waiting: hook.Waiting(), Dropped: hook.Dropped, Failure: hook.Failure,
 		Format: cmp.Or(hook.Format, api.StandardFormat), Filter: hook.Filter, Unmatched: v.unmatched(hook.Filter), Headers: slices.Sorted(maps.Keys(opened.Headers)),
 	}
 }
@@ -61,7 +61,7 @@ func (v View) webhookAlerts() (alerts []api.Alert) {
 		if hook.Failure != "" {
 			trouble := "takes no alerts, so they are kept for it"
 			for oldest := range v.Ledger.Events(hook) {
-				if oldest.Moved > 0 {
+				if oldest.Passed {
 					trouble = fmt.Sprintf("has taken later alerts, but not one of %s, which is kept for it", oldest.Alert.Kind)
 				}
 				break
