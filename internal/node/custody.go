@@ -59,8 +59,8 @@ func (p *process) startCustody(charter message.Charter, settings custody.Config)
 	node := custody.New(settings)
 	p.probes = append(p.probes, func(r *reading) {
 		r.addLinks(node, links, p.secrets.Site.Node, p.loop.Elapsed())
-		if self, _ := node.Charter().Member(p.secrets.Site.Node); self.Keys.Version >= p.ring.Versions() {
-			r.backlog = fmt.Sprintf("this node lacks version %d of its site's key", self.Keys.Version)
+		if held, needed := p.ring.Versions(); held <= needed {
+			r.backlog = fmt.Sprintf("this node lacks version %d of its site's key", needed)
 		}
 	})
 	return node, nil

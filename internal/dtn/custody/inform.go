@@ -18,7 +18,7 @@ type Group interface {
 // and which keys it has.
 func (n *Node) Inform(group Group) {
 	n.receipts.refused = group.NoteStored
-	n.noteKeys = func() { group.NoteKeys(n.config.Trust.Versions(), n.fleet.Self.Keys.Version) }
+	n.noteKeys = func() { group.NoteKeys(n.config.Trust.Versions()) }
 	n.noteKeys()
 	n.links.Start(informer{linkUser{n}, group})
 }

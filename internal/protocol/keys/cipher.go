@@ -19,6 +19,7 @@ import (
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/signing"
 )
 
 // A site's encryption key is its signing key, taken as an X25519 key (RFC 7748,
@@ -27,15 +28,6 @@ import (
 func encryptionKey(seed [32]byte) *ecdh.PrivateKey {
 	scalar := sha512.Sum512(seed[:])
 	return exchangeKey([32]byte(scalar[:32]))
-}
-
-// encryptionPublic is a site's X25519 key, which follows from its signing key.
-func (d *directory) encryptionPublic(node contact.Node) (*ecdh.PublicKey, error) {
-	member, err := d.member(node)
-	if err != nil {
-		return nil, err
-	}
-	return encryptionPublic(member.Keys.Signing)
 }
 
 func encryptionPublic(key [32]byte) (*ecdh.PublicKey, error) {
@@ -56,36 +48,41 @@ type pairKey struct {
 	block cipher.Block
 }
 
-// pairing names a pairKey by the other site, and the version of this one's key.
+// pairing names a pairKey by the other site, its key, and this one's.
 type pairing struct {
-	peer    contact.Node
-	version int
+	peer        contact.Node
+	theirs, own signing.Key
 }
 
 // PrepareCiphers works out the key for each member's notices, which is otherwise done at its first use. It blocks.
 func (r *Ring) PrepareCiphers() {
 	known := r.known.Load()
 	for peer := range known.members {
-		_, _ = r.pairKey(known, pairing{peer, known.version}) // its first use gives the error
+		_, _ = r.pairKey(known, peer, known.held.inUse) // its first use gives the error
 	}
 }
 
-func (r *Ring) pairKey(known *directory, p pairing) (*pairKey, error) {
-	if key, ok := known.pairKeys.Load(p); ok {
-		return key.(*pairKey), nil
-	}
-	public, err := known.encryptionPublic(p.peer)
+func (r *Ring) pairKey(known *directory, peer contact.Node, own heldKey) (*pairKey, error) {
+	theirs, err := known.keyOf(peer)
 	if err != nil {
 		return nil, err
 	}
-	shared, err := encryptionKey(r.private.Signing[p.version]).ECDH(public)
+	p := pairing{peer, theirs.Key, own.public}
+	if key, ok := r.pairKeys.Load(p); ok {
+		return key.(*pairKey), nil
+	}
+	public, err := encryptionPublic(theirs.Key)
+	if err != nil {
+		return nil, err
+	}
+	shared, err := encryptionKey(own.secret).ECDH(public)
 	if err != nil {
 		return nil, err
 	}
 	low, high := min(p.peer, r.private.Node), max(p.peer, r.private.Node)
 	secret := expand(shared, "notice cipher", low, high)
 	key := &pairKey{mac: expand(shared, "notice mac", low, high), block: must(aes.NewCipher(secret[:]))}
-	known.pairKeys.Store(p, key)
+	r.pairKeys.Store(p, key)
 	return key, nil
 }
 
@@ -105,7 +102,10 @@ func mac(key [32]byte, parts ...[]byte) []byte {
 // the same context. It adds 16 bytes.
 func (r *Ring) Encrypt(peer contact.Node, context, plain []byte) ([]byte, error) {
 	known := r.known.Load()
-	key, err := r.pairKey(known, pairing{peer, known.version})
+	if known.held.lacks {
+		return nil, errKeyless
+	}
+	key, err := r.pairKey(known, peer, known.held.inUse)
 	if err != nil {
 		return nil, err
 	}
@@ -121,8 +121,8 @@ func (r *Ring) Decrypt(peer contact.Node, context, encrypted []byte) ([]byte, er
 		return nil, errors.New("the ciphertext is cut short")
 	}
 	known, iv, plain := r.known.Load(), encrypted[:aes.BlockSize], make([]byte, len(encrypted)-aes.BlockSize)
-	for version := range slices.Backward(r.private.Signing) {
-		key, err := r.pairKey(known, pairing{peer, version})
+	for _, own := range known.held.all {
+		key, err := r.pairKey(known, peer, own)
 		if err != nil {
 			return nil, err
 		}
@@ -149,6 +149,7 @@ func (r *Ring) Fingerprint(data []byte) digest.Short {
 // PatchKey is the key for a patch with this hash. Every ground replica derives
 // the same one, so equal patches stay equal pieces, and no key serves two.
 func (r *Ring) PatchKey(plain digest.Sum) message.PatchKey {
-	key := expand(r.private.Signing[r.known.Load().version][:], "patch", plain)
+	secret := r.installed(r.known.Load())
+	key := expand(secret[:], "patch", plain)
 	return message.PatchKey(key[:len(message.PatchKey{})])
 }

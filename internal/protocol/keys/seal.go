@@ -4,41 +4,52 @@ import (
 	"crypto/ecdh"
 	"crypto/hpke"
 	"fmt"
-	"slices"
 
 	"lodestar/internal/dtn/contact"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/signing"
 )
 
 // Seal encrypts a secret so that only one site can read it, and only under the
 // same label. Its output is random, so it is no part of a replicated command's effect.
 func (r *Ring) Seal(to contact.Node, label string, secret []byte) ([]byte, error) {
-	public, err := r.known.Load().encryptionPublic(to)
+	key, err := r.known.Load().keyOf(to)
 	if err != nil {
 		return nil, err
 	}
-	return hpke.Seal(must(hpke.NewDHKEMPublicKey(public)), hpke.HKDFSHA256(), hpke.AES256GCM(), sealInfo(label), secret)
+	return seal(key.Key, sealInfo(label), secret)
 }
 
-// Unseal reads what Seal made for this site.
-func (r *Ring) Unseal(label string, sealed []byte) ([]byte, error) {
-	return r.private.Unseal(label, sealed)
-}
-
-// Unseal reads what Ring.Seal made for this site, to any key that it has had.
-func (p Private) Unseal(label string, sealed []byte) ([]byte, error) {
-	open := func(key *ecdh.PrivateKey) ([]byte, error) {
-		return hpke.Open(must(hpke.NewDHKEMPrivateKey(key)), hpke.HKDFSHA256(), hpke.AES256GCM(), sealInfo(label), sealed)
+func seal(to signing.Key, info, secret []byte) ([]byte, error) {
+	public, err := encryptionPublic(to)
+	if err != nil {
+		return nil, err
 	}
-	for _, seed := range slices.Backward(p.Signing) {
-		if secret, err := open(encryptionKey(seed)); err == nil {
+	return hpke.Seal(must(hpke.NewDHKEMPublicKey(public)), hpke.HKDFSHA256(), hpke.AES256GCM(), info, secret)
+}
+
+func unseal(key *ecdh.PrivateKey, info, sealed []byte) ([]byte, error) {
+	return hpke.Open(must(hpke.NewDHKEMPrivateKey(key)), hpke.HKDFSHA256(), hpke.AES256GCM(), info, sealed)
+}
+
+// Unseal reads what Seal made for this site, to any key that it has had.
+func (r *Ring) Unseal(label string, sealed []byte) ([]byte, error) {
+	held := r.known.Load().held
+	for _, key := range held.all {
+		if secret, err := unseal(encryptionKey(key.secret), sealInfo(label), sealed); err == nil {
 			return secret, nil
 		}
 	}
-	secret, err := open(exchangeKey(p.Exchange)) // as secrets were sealed at the first level
+	secret, err := unseal(held.exchange, sealInfo(label), sealed) // as secrets were sealed at the first level
 	if err != nil {
 		return nil, fmt.Errorf("the secret %q is damaged, or was sealed to a key that is not in this node's keys file: %w", label, err)
 	}
 	return secret, nil
+}
+
+// Unseal reads what was sealed to the keys that a site was installed with.
+func (p Private) Unseal(label string, sealed []byte) ([]byte, error) {
+	return NewRing(p, message.Charter{}).Unseal(label, sealed)
 }
 
 func sealInfo(label string) []byte { return []byte("lodestar secret 1 " + label) }

@@ -94,6 +94,8 @@ type Own struct {
 	Rotation uint32 `cbor:"4,keyasint,omitempty"`
 	// Statements are its own grants, and all that it has learned since.
 	Statements []signing.Statement `cbor:"5,keyasint,omitempty"`
+	// Origin is the site's, in the charter that the node first started with.
+	Origin signing.Key `cbor:"20,keyasint,omitzero"`
 }
 
 // NewOwn is for a node that has its site's derived key, with which its ring grants this one.

@@ -27,7 +27,7 @@ func Public(app string) bool { return app == spec.SelfApp || app == Rest }
 func (n Notice) encrypt(cipher Cipher) Notice {
 	var public, private []byte
 	switch n.Slot.Kind {
-	case KindCharter, KindMembers, KindPlan, KindPlanWanted, KindPlanCopy, KindInventory, KindReceipt:
+	case KindCharter, KindMembers, KindPlan, KindPlanWanted, KindPlanCopy, KindInventory, KindReceipt, KindKeys, KindKeysReceipt:
 		return n
 	case KindShipment:
 		shipment, _ := wire.Decode[Shipment](n.Body)

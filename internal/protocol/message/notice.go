@@ -29,6 +29,7 @@ const (
 	KindMembers      Kind = 7
 	KindPlan         Kind = 8
 	KindPlanWanted   Kind = 9
+	KindKeysReceipt  Kind = 11
 	KindCrateReceipt Kind = 12
 	KindCalendar     Kind = 13
 	KindPagesWanted  Kind = 14
@@ -43,6 +44,7 @@ const (
 	KindAnswer       Kind = 20
 	KindPlanCopy     Kind = 24
 	KindWaybill      Kind = 27
+	KindKeys         Kind = 61
 	KindPart         Kind = 95
 )
 
@@ -58,7 +60,7 @@ func (k Kind) FromGround() bool { return k < KindReport }
 func (k Kind) Standing() bool {
 	switch k {
 	case KindShipment, KindCharter, KindReceipt, KindReport, KindInventory, KindEpochRequest, KindSuccess, KindMembers, KindPlan, KindPlanCopy, KindPagesWanted,
-		KindWaybill, KindCrateReceipt:
+		KindWaybill, KindCrateReceipt, KindKeysReceipt:
 		return true
 	default:
 		return false
@@ -116,8 +118,8 @@ type Trust interface {
 	VerifyCharter(charter Charter, data, signature []byte) bool
 	// Adopt takes up the keys in a verified charter.
 	Adopt(charter Charter)
-	// Versions counts the versions of its own key that this node holds.
-	Versions() uint32
+	// Versions counts the versions of its site's key that this node holds. It lacks the one in use unless held is above needed.
+	Versions() (held, needed uint32)
 }
 
 const noticeFormat = 1

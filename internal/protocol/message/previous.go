@@ -81,3 +81,6 @@ func (r *Request) UnmarshalCBOR(data []byte) error {
 func (s AppStatus) NoteIs(kind NoteKind) bool {
 	return s.About == kind || s.About == 0 && kind == NoteAwaitsUser && strings.Contains(s.Note, ", which uses it")
 }
+
+// TakesKeys is false for a site that may run release 3.1, which knows only its derived keys.
+func (m Member) TakesKeys() bool { return m.Level >= level.Fourth }

@@ -3,6 +3,7 @@ package message
 import (
 	"lodestar/internal/content/digest"
 	"lodestar/internal/dtn/contact"
+	"lodestar/internal/protocol/signing"
 )
 
 // A site holds only its share of the charter. The share has two halves, its members and its
@@ -47,6 +48,8 @@ type PlanCopy struct {
 	Revocations [][]byte `cbor:"520,keyasint,omitempty"`
 	// Asked is the body of the KindPlanWanted notice that this answers, by which the ground knows that Revocations is fresh.
 	Asked []byte `cbor:"521,keyasint,omitempty"`
+	// Statements are all that the site knows of anyone's keys. They prove themselves.
+	Statements []signing.Statement `cbor:"610,keyasint,omitempty"`
 }
 
 // Holds is what an inventory says of its site's share. The members' version is the inventory's Charter.

@@ -89,7 +89,7 @@ type KeyChange struct {
 }
 
 // SiteKey is the key that a site signs and encrypts with, sealed to those that may hold it. A member of the
-// ground draws it. With no Version it is a handover: a member of the site passes on a key that it holds.
+// ground draws it. With no Version it is a handover: a member of the site passes on the keys that it holds.
 type SiteKey struct {
 	Fleet   Key          `cbor:"1,keyasint"`
 	Site    contact.Node `cbor:"2,keyasint"`
@@ -99,7 +99,12 @@ type SiteKey struct {
 	After    []Key    `cbor:"5,keyasint,omitempty"`
 	Rotation uint32   `cbor:"6,keyasint,omitempty"`
 	Sealed   []Sealed `cbor:"7,keyasint,omitempty"`
+	// Earlier is set in a handover. Each box then has their secrets too, since apps' secrets were sealed to them.
+	Earlier []Key `cbor:"8,keyasint,omitempty"`
 }
+
+// Keys lists those whose secrets each box has, in that order.
+func (k SiteKey) Keys() []Key { return append([]Key{k.Key}, k.Earlier...) }
 
 // Sealed is the secret of a SiteKey, for the holder of one key.
 type Sealed struct {

@@ -20,12 +20,16 @@ type Roll struct {
 	siteKeys []drawn
 	// revoked, members and machines are the good signers' lists.
 	revoked, members, machines []Key
+	derivedLost                bool
 }
 
 // Entry is one key. One that is neither Good nor Revoked is pending: whoever granted it is no longer good.
 type Entry struct {
 	Grant
 	Good, Revoked bool
+
+	// chain has its grant, and those of its granters up to a signer's.
+	chain []Statement
 }
 
 // change is a KeyChange whose signature is sound.
@@ -74,6 +78,16 @@ func (r *Roll) read(rules Rules, statement Statement) {
 
 // settle works out the entries from the changes.
 func (r *Roll) settle() {
+	r.derivedLost = false
+	r.grant()
+	// The derived key is also the site's first, and so is handed to whomever a stolen signer granted.
+	if r.Derived && slices.ContainsFunc(r.GivenTo(SiteKey{Key: r.Key}), r.lapsed) {
+		r.derivedLost = true
+		r.grant()
+	}
+}
+
+func (r *Roll) grant() {
 	r.Entries, r.revoked, r.members, r.machines = nil, nil, nil, nil
 	for i, c := range r.changes {
 		r.changes[i].taken = c.bySigner
@@ -83,7 +97,7 @@ func (r *Roll) settle() {
 		}
 	}
 	if r.Derived {
-		r.add(Grant{Kind: Derived, Key: r.Key, Inbox: r.Key}, true)
+		r.add(Grant{Kind: Derived, Key: r.Key, Inbox: r.Key}, true, nil)
 	}
 	// All that is good comes first, so a key that has two grants goes by the good one.
 	followed := 0
@@ -91,7 +105,7 @@ func (r *Roll) settle() {
 		for _, c := range r.changes {
 			for _, grant := range c.Grants {
 				if c.bySigner && c.good == good && grant.Kind != Derived {
-					r.add(grant, good)
+					r.add(grant, good, []Statement{c.statement})
 				}
 			}
 		}
@@ -111,7 +125,7 @@ func (r *Roll) follow(granter Entry, limit int) {
 			continue
 		}
 		grant, allowed := granter.passOn(c.Grants[0])
-		if allowed && r.add(grant, granter.Good) {
+		if allowed && r.add(grant, granter.Good, append(slices.Clip(granter.chain), c.statement)) {
 			r.changes[i].taken = true
 		}
 	}
@@ -135,7 +149,7 @@ func (g Grant) passOn(next Grant) (_ Grant, allowed bool) {
 }
 
 // add reports whether the key is new to its holder. A thief may claim another's key as its own successor, so holders are kept apart.
-func (r *Roll) add(grant Grant, byGood bool) bool {
+func (r *Roll) add(grant Grant, byGood bool, chain []Statement) bool {
 	if slices.ContainsFunc(r.Entries, func(e Entry) bool { return e.Key == grant.Key && e.Holder() == grant.Holder() }) {
 		return false
 	}
@@ -143,12 +157,12 @@ func (r *Roll) add(grant Grant, byGood bool) bool {
 	switch grant.Kind {
 	case Derived:
 		// It was the site's key, so it has been handed to every member.
-		revoked = len(r.Ended()) > 0
+		revoked = len(r.Ended()) > 0 || r.derivedLost
 	case Machine, CrewTicket:
 		revoked = revoked || slices.Contains(r.machines, grant.Holder())
 	case Ticket, Member:
 	}
-	r.Entries = append(r.Entries, Entry{Grant: grant, Good: byGood && !revoked, Revoked: revoked})
+	r.Entries = append(r.Entries, Entry{Grant: grant, Good: byGood && !revoked, Revoked: revoked, chain: chain})
 	return true
 }
 
@@ -163,6 +177,9 @@ func (r Roll) Good(key Key) (Entry, bool) {
 	}
 	return r.Entries[at], true
 }
+
+// Chain lists the grants that lead from a signer, or the derived key, to this one.
+func (e Entry) Chain() []Statement { return e.chain }
 
 // IsMember reports whether a key is a good Member.
 func (r Roll) IsMember(key Key) bool {

@@ -3,6 +3,8 @@ package signing
 import (
 	"cmp"
 	"slices"
+
+	"lodestar/internal/protocol/wire"
 )
 
 // All of a site's members sign and encrypt with one key, so a message costs the same however many they are, and a new
@@ -12,15 +14,24 @@ import (
 // mostKept bounds the keys that a site has had, and their handovers, for the sake of what was sealed to them.
 const mostKept = 64
 
-// InUse is the latest good key of the site. It has no Version if it is the Origin.
-func (r Roll) InUse(ground Roll) (_ SiteKey, exists bool) {
+// InUse is the latest key that a good member of the ground drew for the site, or else its Origin, which has no Version.
+// If that is not good, the site has none: an earlier key has been handed to all who held a later one.
+func (r Roll) InUse(ground Roll) (_ SiteKey, good bool) {
+	key := r.originKey()
+	if latest, drawn := r.latest(ground); drawn {
+		key = latest.SiteKey
+	}
+	late := func(ended Key) bool { return !slices.Contains(key.After, ended) }
+	return key, !slices.ContainsFunc(r.Ended(), late) && !slices.ContainsFunc(r.GivenTo(key), r.lapsed)
+}
+
+func (r Roll) latest(ground Roll) (drawn, bool) {
 	for _, key := range r.newestFirst() {
-		if key.Version > 0 && ground.IsMember(key.by) && r.unexposed(key.SiteKey) {
-			return key.SiteKey, true
+		if key.Version > 0 && ground.IsMember(key.by) {
+			return key, true
 		}
 	}
-	origin := r.originKey()
-	return origin, r.unexposed(origin)
+	return drawn{}, false
 }
 
 func (r Roll) newestFirst() []drawn {
@@ -38,24 +49,40 @@ func (r Roll) originKey() SiteKey {
 	return key
 }
 
-// unexposed reports whether a key was drawn after every revocation, and given to nobody who has lapsed since.
-func (r Roll) unexposed(key SiteKey) bool {
-	late := func(ended Key) bool { return !slices.Contains(key.After, ended) }
-	return !slices.ContainsFunc(r.Ended(), late) && !slices.ContainsFunc(r.GivenTo(key), r.lapsed)
+// handovers lists those of a key by good members.
+func (r Roll) handovers(key Key) []drawn {
+	return slices.DeleteFunc(slices.Clone(r.siteKeys), func(k drawn) bool {
+		return k.Version > 0 || !slices.Contains(k.Keys(), key) || !r.IsMember(k.by)
+	})
 }
 
-// GivenTo lists the keys that one was sealed to, when it was drawn or by a good member since.
+// GivenTo lists the keys that one was sealed to, when it was drawn or since.
 func (r Roll) GivenTo(key SiteKey) (keys []Key) {
-	sealed := key.Sealed
-	for _, handover := range r.siteKeys {
-		if handover.Version == 0 && handover.Key == key.Key && r.IsMember(handover.by) {
-			sealed = slices.Concat(sealed, handover.Sealed)
+	for _, sealing := range append(r.handovers(key.Key), drawn{SiteKey: key}) {
+		for _, one := range sealing.Sealed {
+			keys = append(keys, one.To)
 		}
 	}
-	for _, one := range sealed {
-		keys = append(keys, one.To)
-	}
 	return keys
+}
+
+// Had gives one of the site's keys, as it was drawn.
+func (r Roll) Had(key Key) SiteKey {
+	if key == r.Key {
+		return r.originKey()
+	}
+	at := slices.IndexFunc(r.siteKeys, func(k drawn) bool { return k.Version > 0 && k.Key == key })
+	if at < 0 {
+		return SiteKey{Key: key}
+	}
+	return r.siteKeys[at].SiteKey
+}
+
+// OutlastsAWipe reports whether a node that joins with a good ticket, or has the derived key, could open all that was ever sealed to the site.
+func (r Roll) OutlastsAWipe(ground Roll) bool {
+	inAnInbox := func(key SiteKey) bool { return slices.ContainsFunc(r.GivenTo(key), r.isInbox) }
+	lost := func(key drawn) bool { return key.Version > 0 && ground.IsMember(key.by) && !inAnInbox(key.SiteKey) }
+	return inAnInbox(r.originKey()) && !slices.ContainsFunc(r.siteKeys, lost)
 }
 
 // Lacking lists the Recipients that have not been given a key.
@@ -66,7 +93,7 @@ func (r Roll) Lacking(key SiteKey) []Key {
 
 // NeedsKey reports whether the ground should draw the site a new one.
 func (r Roll) NeedsKey(ground Roll) bool {
-	key, exists := r.InUse(ground)
+	key, good := r.InUse(ground)
 	lacking := r.Lacking(key)
 	if key.Version == 0 && r.Derived {
 		// An earlier package knows no other key, so a ticket that is only lying in a safe does not end this one.
@@ -74,17 +101,7 @@ func (r Roll) NeedsKey(ground Roll) bool {
 			return !slices.ContainsFunc(r.Entries, func(e Entry) bool { return e.Good && e.Kind == Member && (e.Inbox == to || e.Key == to) })
 		})
 	}
-	return len(r.Recipients()) > 0 && (!exists || key.Rotation < r.Rotation || len(lacking) > 0)
-}
-
-// NextVersion is above that of every key by a good member of the ground.
-func (r Roll) NextVersion(ground Roll) uint64 {
-	for _, key := range r.newestFirst() {
-		if ground.IsMember(key.by) {
-			return key.Version + 1
-		}
-	}
-	return 1
+	return len(r.Recipients()) > 0 && (!good || key.Rotation < r.Rotation || len(lacking) > 0)
 }
 
 // SiteKeys lists those that the site has had, and their handovers. Whoever opens one can see that it is genuine.
@@ -96,26 +113,39 @@ func (r Roll) SiteKeys() (keys []SiteKey) {
 }
 
 // Statements lists those that are worth keeping. One by a key that was never granted is not.
-func (r Roll) Statements(ground Roll) (kept []Statement) {
+func (r Roll) Statements(ground Roll) []Statement { return Union(r.Sorted(ground)) }
+
+// Sorted parts Statements into those by good keys, and a few that a signer may yet approve or renew.
+func (r Roll) Sorted(ground Roll) (good, void []Statement) {
 	for _, c := range r.changes {
-		if c.taken {
-			kept = append(kept, c.statement)
+		_, byGood := r.Good(c.by.plain())
+		switch {
+		case !c.taken:
+		case c.good || byGood && !c.bySigner:
+			good = append(good, c.statement)
+		case !c.bySigner || len(void) < mostKept:
+			void = append(void, c.statement)
 		}
 	}
-	var good, void []Statement
+	// Keys and handovers are counted apart, and so are void ones, so that none can push out another's.
+	counts := map[[2]bool]int{}
 	for _, key := range r.newestFirst() {
 		maker := ground
 		if key.Version == 0 {
 			maker = r
 		}
-		switch {
+		sort := [2]bool{key.Version == 0, maker.IsMember(key.by)}
+		switch known := slices.ContainsFunc(maker.Entries, func(e Entry) bool { return e.Kind == Member && e.Key == key.by }); {
+		case !known || counts[sort] == mostKept:
+			continue
 		case maker.IsMember(key.by):
 			good = append(good, key.statement)
-		case slices.ContainsFunc(maker.Entries, func(e Entry) bool { return e.Kind == Member && e.Key == key.by }):
+		default:
 			void = append(void, key.statement)
 		}
+		counts[sort]++
 	}
-	return Union(kept, good[:min(len(good), mostKept)], void[:min(len(void), mostPending)])
+	return good, void
 }
 
 // Published is what the site's entry in the charter has. For one that has only ever had its Origin that
@@ -128,4 +158,60 @@ func (r Roll) Published(ground Roll) []Statement {
 		return nil
 	}
 	return r.Statements(ground)
+}
+
+// Proof is the least that shows another node which key the site uses, and lets the site's members open it. It is nothing for the Origin.
+func (r Roll) Proof(ground Roll) (proof []Statement) {
+	key, _ := r.InUse(ground)
+	if latest, drawn := r.latest(ground); drawn {
+		drawer, _ := ground.Good(latest.by)
+		proof = slices.Concat(drawer.chain, []Statement{latest.statement})
+	}
+	for _, handover := range r.handovers(key.Key) {
+		if slices.ContainsFunc(handover.Sealed, func(s Sealed) bool {
+			return !slices.ContainsFunc(key.Sealed, func(first Sealed) bool { return first.To == s.To })
+		}) {
+			giver, _ := r.Good(handover.by)
+			proof = slices.Concat(proof, giver.chain, []Statement{handover.statement})
+		}
+	}
+	// A node that has heard of a signer's end, and not of what was renewed, would take the key for a thief's.
+	if slices.ContainsFunc(r.changes, func(c change) bool { return c.bySigner && !c.good }) {
+		for _, c := range r.changes {
+			if c.good {
+				proof = append(proof, c.statement)
+			}
+		}
+	}
+	return proof
+}
+
+// Revocations lists the statements that end anything which could hold the site's key.
+func (r Roll) Revocations() (statements []Statement) {
+	for _, c := range r.changes {
+		if c.good && len(c.Revoke)+len(c.Members) > 0 {
+			statements = append(statements, c.statement)
+		}
+	}
+	return statements
+}
+
+// Drawn is those of some statements in which the ground gives a site a key. One that is no neighbour needs no more.
+func Drawn(statements []Statement) []Statement {
+	return slices.DeleteFunc(slices.Clone(statements), func(s Statement) bool {
+		claim, _ := wire.Decode[Claim](s.Claim) // an unreadable one gives none
+		return claim.SiteKey == nil || claim.SiteKey.Version == 0
+	})
+}
+
+// Exposure lists what may keep the latest key from being good, for a ground that does not know it.
+func (r Roll) Exposure(ground Roll) []Statement {
+	statements := r.Revocations()
+	key, _ := r.InUse(ground)
+	for _, e := range r.Entries {
+		if !e.Good && slices.ContainsFunc(r.GivenTo(key), func(to Key) bool { return to == e.Key || to == e.Inbox }) {
+			statements = append(statements, e.chain...)
+		}
+	}
+	return statements
 }

@@ -116,3 +116,11 @@ func Union(lists ...[]Statement) []Statement {
 	slices.SortFunc(all, Statement.compare)
 	return slices.CompactFunc(all, func(a, b Statement) bool { return a.compare(b) == 0 })
 }
+
+// Without lists the statements that others, which Union has put in order, lack.
+func Without(statements, others []Statement) []Statement {
+	return slices.DeleteFunc(slices.Clone(statements), func(s Statement) bool {
+		_, has := slices.BinarySearchFunc(others, s, Statement.compare)
+		return has
+	})
+}

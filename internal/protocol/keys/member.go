@@ -1,0 +1,240 @@
+package keys
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"lodestar/internal/dtn/contact"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/signing"
+)
+
+// Change is what a ring has just learned.
+type Change struct {
+	// Own is set if the node signs with another key, or has gained or lost the means to. Ground is set if the ground does.
+	Own, Ground bool
+	// Sites are the others whose keys may have changed, in order.
+	Sites []contact.Node
+}
+
+// OnChange adds a callback for when the ring has new statements. It is called on the loop, from within the method that brought them.
+func (r *Ring) OnChange(f func(Change)) { r.onChange = append(r.onChange, f) }
+
+// Learn takes up statements from anywhere, and reports whether any was news and worth keeping.
+func (r *Ring) Learn(statements []signing.Statement) bool {
+	known := r.known.Load()
+	next := known.with(statements)
+	if next != known {
+		r.install(next)
+	}
+	return next != known
+}
+
+// Roll is this site's.
+func (r *Ring) Roll() signing.Roll { return r.known.Load().rollOf(r.private.Node) }
+
+// Kept lists the statements of the root, the ground and this site, which its members share and save.
+func (r *Ring) Kept() []signing.Statement { return r.known.Load().kept(r.private.Node) }
+
+func (d *directory) kept(self contact.Node) []signing.Statement {
+	return signing.Union(d.fleet.all(), d.sites[self].all())
+}
+
+// All lists every statement that the ring has, for a ground that has been restored.
+func (r *Ring) All() []signing.Statement {
+	known := r.known.Load()
+	lists := [][]signing.Statement{known.fleet.all()}
+	for _, h := range known.sites {
+		lists = append(lists, h.statements)
+	}
+	return signing.Union(lists...)
+}
+
+// Untold lists the statements that the adopted charter lacks, and that the ground may therefore not have.
+func (r *Ring) Untold() []signing.Statement {
+	known := r.known.Load()
+	lists := [][]signing.Statement{signing.Without(known.fleet.all(), signing.Union(known.ground.Statements))}
+	for node, h := range known.sites {
+		lists = append(lists, signing.Without(h.statements, signing.Union(known.members[node].Statements)))
+	}
+	return signing.Union(lists...)
+}
+
+// install makes a directory the ring's, after the node has done what it calls for.
+func (r *Ring) install(next *directory) {
+	before := r.known.Load()
+	if r.keeping.Save != nil {
+		next = r.succeed(r.enrol(next))
+	}
+	next = r.open(next)
+	if r.keeping.Save != nil {
+		next = next.with(r.handOver(next, false))
+		r.save(next)
+	}
+	change := r.compare(before, next)
+	if change.Own || change.Ground || len(change.Sites) > 0 {
+		next.edition++
+	}
+	r.known.Store(next)
+	if next.edition != before.edition || next.fleet != before.fleet || next.sites[r.private.Node] != before.sites[r.private.Node] {
+		for _, changed := range r.onChange {
+			changed(change)
+		}
+	}
+}
+
+func (r *Ring) compare(before, next *directory) (change Change) {
+	change.Own = before.held.inUse != next.held.inUse || before.held.lacks != next.held.lacks
+	if before.fleet != nil && before.fleet != next.fleet {
+		was, _ := before.keyOf(before.ground.Node) // zero, then
+		is, _ := next.keyOf(next.ground.Node)
+		change.Ground = was.Key != is.Key
+	}
+	for _, node := range slices.Sorted(maps.Keys(next.sites)) {
+		if node != r.private.Node && next.sites[node] != before.sites[node] {
+			change.Sites = append(change.Sites, node)
+		}
+	}
+	return change
+}
+
+func (r *Ring) save(known *directory) {
+	own := r.keeping.Own
+	own.Statements = known.kept(r.private.Node)
+	own.Origin = cmp.Or(own.Origin, known.members[r.private.Node].Keys.Signing)
+	// After a failure the next change tries again. Until then a restart forgets only what others will repeat.
+	same := own.Origin == r.keeping.Own.Origin && slices.EqualFunc(own.Statements, r.keeping.Own.Statements, signing.Statement.Is)
+	if !same && r.keeping.Save(own) == nil {
+		r.keeping.Own = own
+	}
+}
+
+// open gives the directory the keys that its statements seal to this node.
+func (r *Ring) open(known *directory) *directory {
+	next, self := *known, known.members[r.private.Node]
+	key, good := signing.SiteKey{Key: self.Keys.Signing}, true
+	if h := known.historyOf(r.private.Node); len(h.all()) > 0 {
+		own := installedKeys(r.private)
+		for _, secret := range append(slices.Clip(r.keeping.Own.Keys), r.keeping.Own.Inbox) {
+			own.all = append(own.all, holding(secret))
+		}
+		next.held = next.held.opening(h.roll().SiteKeys(), own, self.Keys)
+		key, good = h.inUse()
+	}
+	next.held = next.held.using(key, good, r.installed(known))
+	return &next
+}
+
+// installed is the key of the node's keys file that the charter names, or the nearest.
+func (r *Ring) installed(known *directory) Secret {
+	return r.private.Signing[min(int(known.members[r.private.Node].Keys.Version), len(r.private.Signing)-1)]
+}
+
+// enrol has a node that joined with no ticket grant its own key with the derived one.
+func (r *Ring) enrol(known *directory) *directory {
+	own, self := r.keeping.Own, known.members[r.private.Node]
+	first := own.Keys[0].Public()
+	if self.Keys.Ticketed || !r.Holds(self.Keys) || slices.ContainsFunc(known.rollOf(self.Node).Entries, func(e signing.Entry) bool { return e.Key == first }) {
+		return known
+	}
+	derived := Secret(r.private.Signing[self.Keys.Version])
+	return known.with([]signing.Statement{derived.grant(known.root, self.Node, signing.Grant{Kind: signing.Member, Key: first, Name: own.Name})})
+}
+
+// succeed makes the node a new key if a rotation asks for one.
+func (r *Ring) succeed(known *directory) *directory {
+	roll, own := known.rollOf(r.private.Node), r.keeping.Own
+	latest, good := r.memberKey(roll)
+	if !good || roll.Rotation <= own.Rotation {
+		return known
+	}
+	successor := NewSecret(r.keeping.Random)
+	next := known.with([]signing.Statement{latest.grant(known.root, roll.Site, signing.Grant{Kind: signing.Member, Key: successor.Public(), First: own.Keys[0].Public()})})
+	own.Keys, own.Rotation, own.Statements = append(slices.Clip(own.Keys), successor), roll.Rotation, next.kept(roll.Site)
+	if r.keeping.Save(own) != nil {
+		return known // nobody may hear of a key that a restart would lose
+	}
+	r.keeping.Own = own
+	return next
+}
+
+// memberKey is the node's latest good one.
+func (r *Ring) memberKey(roll signing.Roll) (Secret, bool) {
+	for _, secret := range slices.Backward(r.keeping.Own.Keys) {
+		if roll.IsMember(secret.Public()) {
+			return secret, true
+		}
+	}
+	return Secret{}, false
+}
+
+// HandOn seals the site's earlier keys to its recipients, so that whoever joins can open the secrets
+// that were sealed to those. The leader calls it, since one member is enough.
+func (r *Ring) HandOn() { r.Learn(r.handOver(r.known.Load(), true)) }
+
+// handOver gives all the keys that the node holds to the recipients that lack the one in use, or any. So a spare needs no link.
+func (r *Ring) handOver(known *directory, orAny bool) []signing.Statement {
+	roll, self := known.rollOf(r.private.Node), known.members[r.private.Node]
+	giver, good := r.memberKey(roll)
+	if !good || !known.held.present || known.held.lacks || !self.TakesKeys() || r.keeping.Save == nil || !r.trusts(self) {
+		return nil
+	}
+	keys, lacking := []heldKey{known.held.inUse}, roll.Lacking(roll.Had(known.held.inUse.public))
+	for _, key := range known.held.all {
+		// Nothing was sealed to a derived key that is installed ahead of its use, nor to the origin of a later ticket.
+		version := slices.Index(r.private.Signing, [32]byte(key.secret))
+		unused := version > int(self.Keys.Version) || version >= 0 && r.keeping.Own.Inbox != Secret{} && key.public != roll.Key
+		if unused || key == known.held.inUse {
+			continue
+		}
+		keys = append(keys, key)
+		// Whoever has the derived key has its earlier versions.
+		if orAny && (version < 0 || key.public == roll.Key) {
+			lacking = append(lacking, roll.Lacking(roll.Had(key.public))...)
+		}
+	}
+	if len(lacking) == 0 {
+		return nil
+	}
+	return []signing.Statement{known.state(giver, signing.SiteKey{Site: roll.Site}, keys, slices.Compact(slices.SortedFunc(slices.Values(lacking), signing.Key.Compare)))}
+}
+
+// trusts is false if a charter names a derived key for this site that the root may not have made. A stolen
+// ground could grant itself a member with one, and be handed the keys to the site's secrets.
+func (r *Ring) trusts(self message.Member) bool {
+	return self.Keys.Ticketed || r.Holds(self.Keys) || self.Keys.Signing == r.keeping.Own.Origin || r.Endorses(self)
+}
+
+// Draw is for the ground. It makes a site a new key, which it seals to the site's recipients and then forgets.
+// The version follows the clock, so that it is above any that a restored ground has forgotten.
+func (r *Ring) Draw(site, ground signing.Roll, now time.Time) (signing.Statement, error) {
+	drawer, good := r.memberKey(ground)
+	if !good {
+		return signing.Statement{}, errors.New("this replica's own key is not a good one; `lodestar keys ground` shows it")
+	}
+	last, _ := site.InUse(ground)
+	next := signing.SiteKey{Site: site.Site, Version: max(last.Version+1, uint64(max(now.Unix(), 0))), After: site.Ended(), Rotation: site.Rotation}
+	return r.known.Load().state(drawer, next, []heldKey{holding(NewSecret(r.keeping.Random))}, site.Recipients()), nil
+}
+
+// state signs a SiteKey that seals some keys to others.
+func (d *directory) state(by Secret, claim signing.SiteKey, keys []heldKey, to []signing.Key) signing.Statement {
+	var publics []signing.Key
+	var plain []byte
+	for _, key := range keys {
+		publics, plain = append(publics, key.public), append(plain, key.secret[:]...)
+	}
+	claim.Fleet, claim.Key, claim.Earlier = d.root, publics[0], publics[1:]
+	if slices.Contains(publics, d.members[claim.Site].Keys.Signing) {
+		plain = slices.Concat(plain, d.held.exchange.Bytes())
+	}
+	for _, recipient := range to {
+		// A false member may have a key that nothing can be sealed to. It gets an empty box, and holds up nobody.
+		box, _ := seal(recipient, boxInfo(claim), plain)
+		claim.Sealed = append(claim.Sealed, signing.Sealed{To: recipient, Box: box})
+	}
+	return must(signing.Sign(by.Signer(), signing.Claim{SiteKey: &claim}))
+}
