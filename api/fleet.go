@@ -212,6 +212,8 @@ type NewFleet struct {
 	Members []byte `json:"members"`
 	// KeepKeys is set for a fleet file, whose Members have no keys.
 	KeepKeys bool `json:"keepKeys,omitempty"`
+	// Layouts is the CBOR map of what only the sites' own nodes need, for their tickets.
+	Layouts []byte `json:"layouts,omitempty"`
 	// Endorsement is the root's signature on Members, which a new site needs.
 	Endorsement []byte `json:"-"`
 	// History has the fingerprints of the fleets that init wrote in that directory.

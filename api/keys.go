@@ -34,10 +34,12 @@ type Signer struct {
 	Revoked     bool   `json:"revoked,omitempty"`
 }
 
-// KeyChange grants a signer, or revokes a signer or a site.
+// KeyChange brings the ground what a signer or the root has stated.
 type KeyChange struct {
 	// Statement is what `lodestar keys grant` or `keys revoke` signed.
 	Statement []byte `json:"statement,omitempty"`
+	// Further statements take effect with it, all or none.
+	Further [][]byte `json:"further,omitempty"`
 	// Resume, with no Statement, is the admin's word that a restored ground lacks no revocation.
 	Resume    bool   `json:"resume,omitempty"`
 	DryRun    bool   `json:"dryRun,omitempty"`

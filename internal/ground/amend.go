@@ -138,6 +138,7 @@ func (g *Ground) facts() amend.Facts {
 	if g.unconfirmed() {
 		facts.Installed = keyVersions(g.config.Fleet)
 	}
+	facts.Layouts = g.ledger.Fleet().Layouts
 	facts.Root, facts.Former, facts.Ways = g.config.Keys, g.ledger.Fleet().Former, g.config.Node.Ways().Of
 	facts.Restored, facts.Uncounted = g.ledger.Suspension().Epoch > g.ledger.Fleet().AppliedIn, g.ledger.Fleet().Uncounted
 	for _, site := range g.ledger.Sites() {
@@ -225,6 +226,10 @@ func (g *Ground) amendOnce(caller api.Caller, request ledger.Request, dryRun boo
 			if next.Edits != nil {
 				amendment.Edits = *next.Edits
 			}
+			if next.Layouts != nil {
+				amendment.Layouts = next.Layouts
+			}
+			amendment.Filing = next.Filing
 			amendment.PlanEpoch = cmp.Or(next.Epoch, fleet.PlanEpoch, fleet.Spec.Epoch)
 			if next.Whole {
 				amendment.Home, amendment.AppliedIn, amendment.Epoch = g.computers().Held(), reformed, passing

@@ -9,13 +9,11 @@ import (
 
 	"lodestar/api"
 	"lodestar/internal/content/digest"
-	"lodestar/internal/ground/amend"
 	"lodestar/internal/ground/ledger"
 	"lodestar/internal/ground/status"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/signing"
 	"lodestar/internal/protocol/spec"
-	"lodestar/internal/protocol/wire"
 )
 
 // The sites check signatures for themselves. The ground's check only saves a round trip.
@@ -173,25 +171,4 @@ func (g *Ground) Keys(caller api.Caller, site string, done func(api.Keys, error)
 		}
 		return keys, nil
 	}, done)
-}
-
-// ChangeKeys takes up a statement of the root's or a signer's. It needs an admin as well, since a statement is no secret.
-func (g *Ground) ChangeKeys(caller api.Caller, input api.KeyChange, done func(api.Amendment, error)) {
-	if input.Resume {
-		g.resumeKeys(caller, input, done)
-		return
-	}
-	g.amend(caller, ledger.NewRequest(caller, input.RequestID, input), input.DryRun, done, func() drafter {
-		now, facts, root, suspended := g.config.Node.Now(), g.facts(), g.signingRules().Root, g.checkKeys()
-		return func(fleet spec.Fleet, charter message.Charter) (amend.Draft, error) {
-			statement, err := wire.Decode[signing.Statement](input.Statement)
-			if err != nil {
-				return amend.Draft{}, api.Errorf(api.Invalid, "the statement cannot be read: %v", err)
-			}
-			if _, by, err := statement.Open(); err == nil && suspended != nil && !by.Is(root) {
-				return amend.Draft{}, suspended
-			}
-			return amend.Keys(fleet, charter, statement, facts, now)
-		}
-	})
 }

@@ -9,6 +9,7 @@ import (
 	"lodestar/api"
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/platform/units"
+	"lodestar/internal/protocol/keys"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 )
@@ -33,10 +34,13 @@ func Fleet(old spec.Fleet, charter message.Charter, input api.NewFleet, members 
 			return Draft{}, err
 		}
 	}
-	if err := draft.state(facts.Root.Rules(charter.Ground().Statements), draft.Charter.Ground().Statements); err != nil {
+	if err := draft.state(charter.Ground(), facts.Root, draft.Charter.Ground().Statements); err != nil {
 		return Draft{}, err
 	}
 	draft.compareBuilders(old, fleet)
+	if err := draft.compareLayouts(input.Layouts, sites, facts); err != nil {
+		return Draft{}, err
+	}
 	if err := draft.compareGround(old, charter, facts); err != nil {
 		return Draft{}, err
 	}
@@ -94,12 +98,18 @@ func (d *Draft) compareMember(sites rosters, member message.Member, input api.Ne
 		was = *present
 	case former == nil:
 		d.change("add %s %s", member.Role, member.Name)
+		if member.Role != message.Ground {
+			sites.next.numbered[member.Node].Statements = nil
+		}
+		if keys.AwaitsTicket(member) {
+			d.warn("no node of %s can join until you make its ticket, with `lodestar ticket %[1]s --key KEY`", member.Name)
+		}
 		return nil
 	case former.Name != member.Name || former.Role != member.Role:
 		return api.Errorf(api.Conflict, "node %d was %s, and whoever has its keys could speak for %s; give it a number that was never used", member.Node, former.Name, member.Name)
 	default:
 		was = member
-		was.Keys = former.Keys
+		was.Keys, was.Statements = former.Keys, former.Statements
 		d.change("add %s %s again", member.Role, member.Name)
 		if member.Role == message.Cluster {
 			d.warn("%s still runs its apps, and is now sent what was waiting for it, unless that release has expired, or it was retired by release 3.0", member.Name)
@@ -108,6 +118,13 @@ func (d *Draft) compareMember(sites rosters, member message.Member, input api.Ne
 	switch {
 	case was.Node != member.Node || was.Name != member.Name || was.Role != member.Role:
 		return api.Errorf(api.Conflict, "%s %s is node %d, and a site keeps its name, number and role; retire it first", was.Role, was.Name, was.Node)
+	case keys.AwaitsTicket(was) && !member.Keys.Ticketed:
+		d.change("%s: the keys that init wrote", was.Name)
+	case was.Keys.Ticketed:
+		if !member.Keys.Ticketed {
+			d.warn("%s was added by ticket, so the nodes that init wrote for it cannot join; use its ticket", was.Name)
+		}
+		sites.next.numbered[member.Node].Keys = was.Keys
 	case member.Keys.Version < was.Keys.Version:
 		return api.Errorf(api.Conflict, "%s has key version %d, and a replaced key cannot come back", was.Name, was.Keys.Version)
 	case member.Keys.Exchange != was.Keys.Exchange, member.Keys.Version == was.Keys.Version && member.Keys.Signing != was.Keys.Signing:
@@ -121,6 +138,9 @@ func (d *Draft) compareMember(sites rosters, member message.Member, input api.Ne
 		}
 	default: // the sites take no charter whose ground has a wrong endorsement
 		sites.next.numbered[member.Node].Keys = was.Keys
+	}
+	if member.Role != message.Ground {
+		sites.next.numbered[member.Node].Statements = was.Statements
 	}
 	if !slices.Equal(was.Addresses, member.Addresses) {
 		d.change("%s: addresses %v, from %v", was.Name, member.Addresses, was.Addresses)

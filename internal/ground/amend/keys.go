@@ -21,34 +21,28 @@ type Root interface {
 	EndorsesMembers(members, signature []byte) bool
 }
 
-// Keys drafts the effect of one statement.
-func Keys(fleet spec.Fleet, charter message.Charter, statement signing.Statement, facts Facts, now time.Time) (Draft, error) {
-	draft, rules := newDraft(fleet, charter), facts.Root.Rules(charter.Ground().Statements)
+// ShutOut drafts the revocation of a whole site.
+func ShutOut(fleet spec.Fleet, charter message.Charter, statement signing.Statement, node contact.Node, facts Facts, now time.Time) (Draft, error) {
+	draft := newDraft(fleet, charter)
 	draft.Charter.Members, draft.Former = slices.Clone(charter.Members), append([]message.Member{}, facts.Former...)
-	claim, by, err := statement.Open()
-	switch {
-	case err != nil:
-		return Draft{}, api.Errorf(api.Invalid, "the statement is refused: %v", err)
-	case claim.ShutOut != nil:
-		signer, err := rules.CheckShutOut(statement, claim.ShutOut.Node)
-		if err != nil {
-			return Draft{}, api.Errorf(api.Forbidden, "the revocation is refused: %v", err)
-		}
-		err = draft.shutOut(charter, claim.ShutOut.Node, signer, facts, now)
-		return draft, err
-	case !by.Is(rules.Root):
-		return Draft{}, api.Errorf(api.Forbidden, "only this fleet's authority.key grants and revokes signers")
-	case claim.Grant != nil && slices.ContainsFunc(rules.Revoked, claim.Grant.Is):
-		return Draft{}, api.Errorf(api.Conflict, "that key was revoked, and cannot come back; make another")
+	signer, err := facts.Root.Rules(charter.Ground().Statements).CheckShutOut(statement, node)
+	if err != nil {
+		return Draft{}, api.Errorf(api.Forbidden, "the revocation is refused: %v", err)
 	}
-	err = draft.state(rules, []signing.Statement{statement})
+	err = draft.shutOut(charter, node, signer, facts, now)
 	return draft, err
 }
 
 // state adds the root's statements to the ground's entry, which every site gets.
-func (d *Draft) state(before signing.Rules, statements []signing.Statement) error {
+func (d *Draft) state(ground message.Member, root Root, statements []signing.Statement) error {
+	before := root.Rules(ground.Statements)
 	after := before.With(statements...)
-	d.restate(before, after)
+	d.Charter.Members[slices.IndexFunc(d.Charter.Members, func(m message.Member) bool { return m.Role == message.Ground })].Statements = signing.Union(ground.Statements, after.Statements)
+	d.describeSigners(before, after)
+	return checkSigners(before, after)
+}
+
+func checkSigners(before, after signing.Rules) error {
 	switch {
 	case len(after.Statements) == len(before.Statements):
 		return nil
@@ -61,9 +55,7 @@ func (d *Draft) state(before signing.Rules, statements []signing.Statement) erro
 	return nil
 }
 
-// restate is state, with no checks.
-func (d *Draft) restate(before, after signing.Rules) {
-	d.Charter.Members[slices.IndexFunc(d.Charter.Members, func(m message.Member) bool { return m.Role == message.Ground })].Statements = after.Statements
+func (d *Draft) describeSigners(before, after signing.Rules) {
 	for _, signer := range after.Signers {
 		if !slices.ContainsFunc(before.Signers, signer.Is) {
 			d.change("%s may sign, with %s", signer.Name, signer.Fingerprint())
@@ -117,7 +109,11 @@ func Recall(fleet spec.Fleet, charter message.Charter, revoked message.Revoked, 
 		draft.change("node %d was revoked for good after the backup", node)
 	}
 	rules := facts.Root.Rules(charter.Ground().Statements)
-	draft.restate(rules, rules.With(revoked.Statements...))
+	draft.Charter = draft.Charter.WithStatements(revoked.Statements)
+	draft.describeSigners(rules, rules.With(revoked.Statements...))
+	if len(draft.Changes) == 0 && !charter.Revoked().Covers(revoked) {
+		draft.change("the ground's keys were changed after the backup")
+	}
 	return draft, nil
 }
 

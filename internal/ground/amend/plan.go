@@ -42,6 +42,10 @@ type Draft struct {
 	Awaited map[string]ledger.Awaited
 	// Edits, unless it is nil, replaces that of Facts.
 	Edits *ledger.Edits
+	// Layouts, unless they are nil, replace those of Facts.
+	Layouts map[contact.Node]spec.Layout
+	// Filing, if set, is saved with the draft.
+	Filing *ledger.Filing
 }
 
 func newDraft(fleet spec.Fleet, charter message.Charter) Draft {

@@ -22,3 +22,6 @@ func checkWidth(fleet spec.Fleet, ground level.Level) error {
 func endorsed(input api.NewFleet, charter message.Charter, root Root) bool {
 	return !input.KeepKeys && (charter.Ground().Level < level.Fourth || root.EndorsesMembers(input.Members, input.Endorsement))
 }
+
+// keepsRolls is false of a site that may go back to 3.1, which knows only the keys that the root derives.
+func keepsRolls(site message.Member) bool { return site.Level >= level.Fourth }

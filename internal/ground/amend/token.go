@@ -6,6 +6,7 @@ import (
 	"lodestar/api"
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/platform/lan"
+	"lodestar/internal/protocol/keys"
 	"lodestar/internal/protocol/message"
 )
 
@@ -18,7 +19,11 @@ func (d *Draft) keepKeys(sites rosters) error {
 	for _, site := range d.Fleet.Sites() {
 		member, was := sites.next.numbered[site.Node], sites.known(site.Node)
 		if was == nil {
-			continue // it is refused as a new site
+			member.Keys, member.Level = keys.NoKeys(), d.Charter.Ground().Level
+			continue
+		}
+		if was.Keys.Ticketed && site.KeyVersion > 0 {
+			return api.Errorf(api.Invalid, "%s was added by ticket, and has no keyVersion; use `lodestar keys rotate %[1]s`", was.Name)
 		}
 		if site.KeyVersion > was.Keys.Version {
 			return api.Errorf(api.Forbidden, "%s has key version %d, and a token alone cannot give it version %d; %s", was.Name, was.Keys.Version, site.KeyVersion, throughInit)
@@ -43,8 +48,9 @@ func (d *Draft) checkTokenAlone(sites rosters, facts Facts) error {
 	for _, is := range d.Charter.Members {
 		was := sites.known(is.Node)
 		switch {
-		case was == nil:
+		case (was == nil || keys.AwaitsTicket(*was)) && (!keys.AwaitsTicket(is) || !keepsRolls(d.Charter.Ground())):
 			return api.Errorf(api.Forbidden, "%s is a new site, and a token alone cannot add its key; %s", is.Name, throughInit)
+		case was == nil:
 		case facts.Installed[is.Node] > is.Keys.Version:
 			return api.Errorf(api.Forbidden, "%s has key version %d in this replica's files, so the backup may have a key that was replaced; %s", is.Name, facts.Installed[is.Node], throughInit)
 		case is.Role == message.Cluster && len(was.Addresses) >= lan.Replicas && len(is.Addresses) < lan.Replicas:

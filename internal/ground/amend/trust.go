@@ -11,6 +11,7 @@ import (
 	"lodestar/internal/dtn/link"
 	"lodestar/internal/ground/ledger"
 	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
 )
 
 // Facts is what the ground knows of its sites, beyond the charter.
@@ -36,6 +37,8 @@ type Facts struct {
 	Ways map[contact.Link][]link.Way
 	// Edits are the latest that fleet files have made.
 	Edits ledger.Edits
+	// Layouts are as the fleet last had them.
+	Layouts map[contact.Node]spec.Layout
 	// Installed has the key versions in this replica's own files, from a vouching until the fleet is next applied.
 	Installed map[contact.Node]uint32
 	// Locate gives what a charter should have for the ground's addresses.
@@ -74,7 +77,7 @@ func (d *Draft) retire(old message.Charter, plan *contact.Plan, input api.NewFle
 		}
 		d.change("retire %s %s", was.Role, was.Name)
 		lostRelay = lostRelay || was.Role == message.Relay
-		d.Former = append(d.Former, message.Member{Node: was.Node, Name: was.Name, Role: was.Role, Keys: was.Keys, Level: was.Level, Machines: was.Machines})
+		d.Former = append(d.Former, message.Member{Node: was.Node, Name: was.Name, Role: was.Role, Keys: was.Keys, Level: was.Level, Machines: was.Machines, Statements: was.Statements})
 		if !meant[was.Name] {
 			unnamed = append(unnamed, was.Name)
 		}

@@ -40,6 +40,8 @@ type Command struct {
 	Freeze *api.Freezing   `cbor:"430,keyasint,omitzero"`
 
 	SendingAhead *SendingAhead `cbor:"590,keyasint,omitempty"`
+	// Filing is an operator's if it has a Caller.
+	Filing *Filing `cbor:"610,keyasint,omitempty"`
 
 	Found        *Founding                    `cbor:"20,keyasint,omitzero"`
 	Report       *Heard[message.Report]       `cbor:"21,keyasint,omitzero"`
@@ -96,6 +98,8 @@ func (u *update) operate() Result {
 		result.Number, entry.Refused = 0, result.Refusal.Message
 	} else if u.Amend != nil {
 		result.Amended = &u.Amend.Told
+	} else if u.Filing != nil {
+		result.Amended = &u.Filing.Told
 	}
 	if u.Submit != nil || u.Steer != nil {
 		entry.Generation = result.Number
@@ -157,6 +161,8 @@ func (u *update) perform() (Result, api.AuditEntry) {
 		return u.freeze()
 	case u.SendingAhead != nil:
 		return sendAhead(u)
+	case u.Filing != nil:
+		return u.administer(func() *api.Error { return fileRolls(u, *u.Filing) }), api.AuditEntry{Action: "amend-fleet", Detail: u.Filing.Summary}
 	case u.Carry != nil:
 		return u.carry(), api.AuditEntry{Action: "export", Clusters: []string{u.Carry.Cluster}}
 	case u.Issue != nil:

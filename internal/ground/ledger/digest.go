@@ -13,7 +13,7 @@ import (
 )
 
 // inPlay are the records that decisions are made from. History follows from them.
-var inPlay = []string{metaKey, fleetKey, signOnKey, appPrefix, sitePrefix, pairPrefix, pagePrefix, tokenPrefix, sessionPrefix, alertPrefix, webhookPrefix, claimPrefix, calendarPrefix, ahead.Prefix}
+var inPlay = []string{metaKey, fleetKey, signOnKey, appPrefix, sitePrefix, pairPrefix, pagePrefix, tokenPrefix, sessionPrefix, alertPrefix, webhookPrefix, claimPrefix, calendarPrefix, ahead.Prefix, rollPrefix}
 
 // Fields with these numbers are remarks: they are written at any format, and
 // older replicas drop them, so no command's effect may depend on one.

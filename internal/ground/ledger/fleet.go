@@ -58,6 +58,8 @@ type Remarks struct {
 	Awaited map[string]Awaited `cbor:"780,keyasint,omitempty"`
 	// Edits say which directories may follow the fleet files that were last applied.
 	Edits Edits `cbor:"960,keyasint,omitzero"`
+	// Layouts are for tickets. They are nil until a fleet has brought them.
+	Layouts map[contact.Node]spec.Layout `cbor:"611,keyasint,omitempty"`
 }
 
 // Edits are what some fleet files in a row have changed. They are out of date unless the fleet's fingerprint is To.
@@ -216,10 +218,12 @@ type Amendment struct {
 	Remarks
 	// Epoch, unless it is zero, is what Passing gave.
 	Epoch uint64 `cbor:"70,keyasint,omitempty"`
+	// Filing has the rolls that change with the charter.
+	Filing *Filing `cbor:"610,keyasint,omitempty"`
 }
 
 func (u *update) amend() *api.Error {
-	if u.Amend.Revision != u.fleet.Revision {
+	if u.Amend.Revision != u.fleet.Revision || u.Amend.Filing != nil && isOvertaken(u.Ledger, *u.Amend.Filing) {
 		return errAmendmentOvertaken
 	}
 	next := Fleet{Spec: u.Amend.Fleet, Revision: u.fleet.Revision + 1, Charter: u.fleet.Charter, Chartered: u.fleet.Chartered, Remarks: u.Amend.Remarks}
@@ -232,6 +236,9 @@ func (u *update) amend() *api.Error {
 	if u.Amend.Epoch > u.meta.Reformed {
 		u.beginEpoch(u.Amend.Epoch)
 		u.saveMeta()
+	}
+	if u.Amend.Filing != nil {
+		putRolls(u, *u.Amend.Filing)
 	}
 	u.saveFleet(next)
 	return nil

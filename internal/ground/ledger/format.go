@@ -48,6 +48,9 @@ func (c Command) Needs() Need {
 	if c.Part != nil && (c.Part.Long || c.Part.Packed) {
 		return Need{fifthFormat, "a wide fleet"}
 	}
+	if c.Filing != nil {
+		return Need{fifthFormat, "a change of a site's keys"}
+	}
 	if c.SendingAhead != nil {
 		return Need{fifthFormat, "sending a build ahead"}
 	}

@@ -181,6 +181,8 @@ func (u *update) apply() (result Result) {
 		return result
 	case u.Caller != nil:
 		result = u.operate()
+	case u.Filing != nil:
+		result.Refusal = fileRolls(u, *u.Filing)
 	default:
 		u.record()
 	}

@@ -12,6 +12,9 @@ import (
 // Seal encrypts a secret so that only one site can read it, and only under the
 // same label. Its output is random, so it is no part of a replicated command's effect.
 func (r *Ring) Seal(to contact.Node, label string, secret []byte) ([]byte, error) {
+	if AwaitsTicket(r.known.Load().members[to]) {
+		return nil, fmt.Errorf("%s has no key to seal it to; make its ticket first", r.known.Load().members[to].Name)
+	}
 	public, err := r.known.Load().encryptionPublic(to)
 	if err != nil {
 		return nil, err

@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"crypto/sha512"
 	"io"
+	"strings"
 
 	"golang.org/x/crypto/ssh"
 
@@ -70,9 +71,10 @@ func TicketKeys(ticket signing.Grant) (message.PublicKeys, error) {
 }
 
 // Join makes a node's own key, as a Member or a Machine. A machine's Private is zero.
-func (t Ticket) Join(random io.Reader, kind signing.Kind, name string) (Private, Own) {
+func (t Ticket) Join(random io.Reader, kind signing.Kind, name string, places ...string) (Private, Own) {
 	own := NewOwn(random, name)
-	granted := t.Granting.grant(t.Fleet, t.Site, signing.Grant{Kind: kind, Key: own.Keys[0].Public(), Name: name})
+	own.Badge.Places = strings.Join(places, " ")
+	granted := t.Granting.grant(t.Fleet, t.Site, signing.Grant{Kind: kind, Key: own.Keys[0].Public(), Name: name, Badge: own.Badge})
 	own.Statements = signing.Union(t.Chain, []signing.Statement{granted})
 	if kind != signing.Member {
 		return Private{}, own
@@ -94,6 +96,8 @@ type Own struct {
 	Rotation uint32 `cbor:"4,keyasint,omitempty"`
 	// Statements are its own grants, and all that it has learned since.
 	Statements []signing.Statement `cbor:"5,keyasint,omitempty"`
+	// Badge goes in its grant.
+	Badge signing.Badge `cbor:"60,keyasint,omitzero"`
 }
 
 // NewOwn is for a node that has its site's derived key, with which its ring grants this one.

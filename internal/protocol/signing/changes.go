@@ -120,6 +120,7 @@ func (r Roll) SignedBy(signer Signer) (changes []KeyChange) {
 func (r Roll) Renew(changes []KeyChange) KeyChange {
 	next := r.Change()
 	for _, c := range changes {
+		next.Certificates = append(next.Certificates, c.Certificates...)
 		next.Grants, next.Rotation = append(next.Grants, c.Grants...), max(next.Rotation, c.Rotation)
 		next.Revoke, next.Members, next.Machines = append(next.Revoke, c.Revoke...), append(next.Members, c.Members...), append(next.Machines, c.Machines...)
 	}

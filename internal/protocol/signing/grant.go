@@ -62,7 +62,19 @@ type Grant struct {
 	First Key `cbor:"5,keyasint,omitzero"`
 	// Origin is the key of a site that is added to the fleet with this Ticket.
 	Origin Key `cbor:"6,keyasint,omitzero"`
+	Badge
 }
+
+// Badge is what a node is on its site's LAN.
+type Badge struct {
+	// Places are the names of its lan.Peer, and of any agent's that it runs, with a space between.
+	Places string `cbor:"7,keyasint,omitempty"`
+	// Issuer, if init wrote the node, is the hash of the key that signed its site's certificates.
+	Issuer Key `cbor:"8,keyasint,omitzero"`
+}
+
+// Holds reports whether a place is among the badge's.
+func (b Badge) Holds(place string) bool { return slices.Contains(strings.Fields(b.Places), place) }
 
 // Holder names a node, whichever of its keys this is.
 func (g Grant) Holder() Key {
@@ -86,6 +98,8 @@ type KeyChange struct {
 	Machines []Key `cbor:"6,keyasint,omitempty"`
 	// Rotation has each member make a successor, and the ground a new key for the site, when it is above all before it.
 	Rotation uint32 `cbor:"7,keyasint,omitempty"`
+	// Certificates ends some that init wrote.
+	Certificates []Certificate `cbor:"60,keyasint,omitempty"`
 }
 
 // SiteKey is the key that a site signs and encrypts with, sealed to those that may hold it. A member of the

@@ -119,7 +119,7 @@ func (r *Roll) follow(granter Entry, limit int) {
 
 // passOn gives what a key's grant of another amounts to. A node cannot choose its inbox, nor a successor its name.
 func (g Grant) passOn(next Grant) (_ Grant, allowed bool) {
-	joined := Grant{Kind: next.Kind, Key: next.Key, Name: next.Name}
+	joined := Grant{Kind: next.Kind, Key: next.Key, Name: next.Name, Badge: next.Badge}
 	if next.Kind == Member {
 		joined.Inbox = g.Inbox
 	}
@@ -129,7 +129,7 @@ func (g Grant) passOn(next Grant) (_ Grant, allowed bool) {
 	case CrewTicket:
 		return joined, next.First == Key{} && next.Kind == Machine
 	case Member, Machine:
-		return Grant{Kind: g.Kind, Key: next.Key, Name: g.Name, Inbox: g.Inbox, First: g.Holder()}, next.First == g.Holder()
+		return Grant{Kind: g.Kind, Key: next.Key, Name: g.Name, Inbox: g.Inbox, First: g.Holder(), Badge: g.Badge}, next.First == g.Holder()
 	}
 	return Grant{}, false
 }

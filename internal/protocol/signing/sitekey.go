@@ -122,7 +122,7 @@ func (r Roll) Statements(ground Roll) (kept []Statement) {
 // is nothing, so that a join changes no charter.
 func (r Roll) Published(ground Roll) []Statement {
 	changed := func(c change) bool {
-		return c.bySigner && (!c.good || len(c.Revoke)+len(c.Members)+len(c.Machines) > 0 || c.Rotation > 0)
+		return c.bySigner && (!c.good || len(c.Revoke)+len(c.Members)+len(c.Machines)+len(c.Certificates) > 0 || c.Rotation > 0)
 	}
 	if len(r.siteKeys) == 0 && !slices.ContainsFunc(r.changes, changed) && len(r.Lacking(r.originKey())) == 0 {
 		return nil

@@ -116,3 +116,9 @@ func Union(lists ...[]Statement) []Statement {
 	slices.SortFunc(all, Statement.compare)
 	return slices.CompactFunc(all, func(a, b Statement) bool { return a.compare(b) == 0 })
 }
+
+// IsBy reports whether a statement bears a signer's key. It checks no signature.
+func (s Statement) IsBy(signer Signer) bool {
+	signature, err := sshsig.ParseSignature(s.Signature)
+	return err == nil && bytes.Equal(signature.PublicKey.Marshal(), signer.Key)
+}

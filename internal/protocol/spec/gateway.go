@@ -19,12 +19,12 @@ const (
 // Gateway is someone else's bundle node, through which a site reaches neighbours.
 type Gateway struct {
 	// Protocol is TCPCL if it is empty.
-	Protocol string `yaml:"protocol,omitempty"`
+	Protocol string `yaml:"protocol,omitempty" cbor:"1,keyasint,omitempty"`
 	// Connect is the gateway's address, and Listen is where it connects to.
-	Connect BundleAddress `yaml:"connect,omitempty"`
-	Listen  BundleAddress `yaml:"listen,omitempty"`
+	Connect BundleAddress `yaml:"connect,omitempty" cbor:"2,keyasint,omitempty"`
+	Listen  BundleAddress `yaml:"listen,omitempty" cbor:"3,keyasint,omitempty"`
 	// Peers are node numbers, as in the contact plan.
-	Peers []contact.Node `yaml:"peers,flow"`
+	Peers []contact.Node `yaml:"peers,flow" cbor:"4,keyasint"`
 }
 
 // BundleAddress is HOST:PORT. As text, port 4556 may be left out.

@@ -1,0 +1,70 @@
+package signing
+
+import (
+	"fmt"
+	"slices"
+)
+
+// A node that init wrote also has a certificate, and an agent of those has nothing else. It
+// is good until it is revoked by name, so a node that is wiped back to an earlier package returns.
+
+// Certificate names the one that an issuer gave a place.
+type Certificate struct {
+	_      struct{} `cbor:",toarray"`
+	Issuer Key
+	Place  string
+}
+
+// Ends reports whether a good signer has revoked a certificate.
+func (r Roll) Ends(certificate Certificate) bool {
+	return slices.ContainsFunc(r.changes, func(c change) bool { return c.good && slices.Contains(c.Certificates, certificate) })
+}
+
+// EndedCertificates lists their places.
+func (r Roll) EndedCertificates() (places []string) {
+	for _, c := range r.changes {
+		for _, certificate := range c.Certificates {
+			if c.good {
+				places = append(places, certificate.Place)
+			}
+		}
+	}
+	slices.Sort(places)
+	return slices.Compact(places)
+}
+
+// Issuers lists those that the good members name.
+func (r Roll) Issuers() (issuers []Key) {
+	for _, e := range r.Entries {
+		if e.Good && e.Kind == Member && e.Issuer != (Key{}) {
+			issuers = append(issuers, e.Issuer)
+		}
+	}
+	return inOrder(issuers)
+}
+
+// Chain lists what signers have stated of the site, and the grants that lead from there to some nodes' keys.
+func (r Roll) Chain(holders ...Key) (chain []Statement) {
+	for _, c := range r.changes {
+		if c.bySigner || c.taken && slices.Contains(holders, c.Grants[0].Holder()) {
+			chain = append(chain, c.statement)
+		}
+	}
+	return chain
+}
+
+// String is the kind's name for people.
+func (k Kind) String() string {
+	return map[Kind]string{Ticket: "ticket", CrewTicket: "crew-ticket", Member: "member", Machine: "machine", Derived: "derived"}[k]
+}
+
+// Describe names a key for people.
+func (g Grant) Describe() string {
+	switch {
+	case g.Kind == Derived:
+		return "the key that init derived"
+	case g.First != Key{}:
+		return fmt.Sprintf("the %s %s, with the later key %s", g.Kind, g.Name, g.Key)
+	}
+	return fmt.Sprintf("the %s %s, with the key %s", g.Kind, g.Name, g.Key)
+}
