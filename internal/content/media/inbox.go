@@ -34,15 +34,16 @@ const (
 var ErrWrongSite = errors.New("the media file is for another site")
 
 // For accepts, and decrypts, the files that a site's own ground made for it.
-func For(site keys.Private, installed message.Charter) func(*Reader) error {
+func For(site keys.Private, own keys.Own, installed message.Charter) func(*Reader) error {
 	return func(file *Reader) error {
 		if file.To != site.Node {
 			return fmt.Errorf("%w: %s", ErrWrongSite, file.Site)
 		}
-		if len(file.Notices) > 0 && !believed(file.Notices, keys.NewRing(site, installed)) {
+		ring := keys.OpenRing(site, installed, keys.Keeping{Own: own})
+		if len(file.Notices) > 0 && !believed(file.Notices, ring) {
 			return fmt.Errorf("%w: it is for %s of another fleet, or was signed with a key that has since been replaced; export it again", ErrWrongSite, file.Site)
 		}
-		return file.Decrypt(site.Unseal)
+		return file.Decrypt(ring.Unseal)
 	}
 }
 

@@ -224,7 +224,7 @@ func (n *Node) postSlices(site *fleet.Site) {
 	lacksMembers, lacksPlan := n.lacks(site, shownMembers, shownPlan)
 
 	// A site that goes by other keys than the charter's cannot ask, so its relays must have the answer ready.
-	rekeyed := site.Unverified || site.Keys.Version+n.fleet.Ground.Keys.Version > 0 && members.Version > 1
+	rekeyed := site.Unverified || (site.Keys.Version+n.fleet.Ground.Keys.Version > 0 || n.Keys.drawnFor(site)) && members.Version > 1
 	slot := n.slotFor(message.KindMembers, site)
 	if lacksMembers || !n.flood.Posted(slot) || !rekeyed {
 		n.offerSlice(slot, sliced && (lacksMembers || rekeyed), offer{members, shownMembers}, func() any { return history.Members(site.Node, shownMembers) })
@@ -283,6 +283,7 @@ func (n *Node) takeCopy(notice message.Notice) error {
 		return err
 	}
 	n.governor.answered[notice.Slot.From], n.governor.unchecked[notice.Slot.From] = true, answer.Revocations
+	n.Keys.takeReturned(notice.Slot.From, answer.Statements)
 	n.checkRevocations()
 	n.noteWitness(notice.Slot.From, answer.Asked)
 	if answer.Version <= n.governor.wanted.PlanAsOf() {

@@ -92,6 +92,8 @@ func (n *Node) actOn(held *flood.Notice) {
 		if err := n.takeSlice(held.Notice); err != nil {
 			n.loop.Log().Error("a slice of the charter cannot be used", "error", err)
 		}
+	case message.KindKeysReceipt:
+		n.Keys.reviewSoon()
 	case message.KindPlanWanted:
 		n.returnPlan()
 	case message.KindPlanCopy:

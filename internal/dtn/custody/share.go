@@ -50,7 +50,7 @@ func (n *Node) meetStranger(site *fleet.Site, unsliced bool) {
 // returnPlan answers a restored ground. If the answer is lost, the ground asks again.
 func (n *Node) returnPlan() {
 	slot := message.Slot{Kind: message.KindPlanCopy, From: n.fleet.Self.Node, To: n.fleet.Ground.Node}
-	answer := message.PlanCopy{Edition: message.Edition{Version: n.given.PlanAsOf()}, Plan: n.given.Plan, Revocations: n.revocations}
+	answer := message.PlanCopy{Edition: message.Edition{Version: n.given.PlanAsOf()}, Plan: n.given.Plan, Revocations: n.revocations, Statements: n.Keys.all()}
 	answer.Proof = n.flood.Held(message.Slot{Kind: message.KindPlan, From: slot.To, To: slot.From})
 	question, _ := message.ParseNotice(n.flood.Held(message.Slot{Kind: message.KindPlanWanted, From: slot.To, To: slot.From})) // there may be none
 	answer.Asked = question.Body

@@ -15,6 +15,7 @@ import (
 	"lodestar/internal/platform/lan"
 	"lodestar/internal/platform/loop"
 	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/signing"
 	"lodestar/internal/protocol/wire"
 )
 
@@ -66,6 +67,8 @@ type siblingMessage struct {
 	// Hearsay they are from one that does not lead, and only their counts are taken.
 	Ways    map[contact.Node][]link.Way `cbor:"230,keyasint,omitempty"`
 	Hearsay bool                        `cbor:"231,keyasint,omitempty"`
+	// Statements are those that the sender's ring keeps.
+	Statements []signing.Statement `cbor:"610,keyasint,omitempty"`
 }
 
 type sharedFlight struct {
@@ -172,6 +175,9 @@ func (s *siblings) Up(peer lan.Peer) {
 	if n.holds != (message.Holds{}) && max(n.given.Version, n.given.PlanAsOf()) > 1 {
 		s.send(peer, siblingMessage{Share: &n.given.Charter})
 	}
+	if kept := n.Keys.kept(); len(kept) > 0 {
+		s.send(peer, siblingMessage{Statements: kept})
+	}
 	s.missed[peer.Index] = n.flood.ForSibling()
 	s.catchUp(peer)
 	if lift := n.flood.Lift(); lift > 0 {
@@ -239,6 +245,8 @@ func (s *siblings) Receive(peer lan.Peer, data []byte) {
 		n.endpoint.Checker.Receive(m.Notice, nil, complain)
 	case m.Share != nil:
 		n.takeShare(*m.Share)
+	case m.Statements != nil:
+		n.Keys.learn(m.Statements)
 	case m.Piece != nil:
 		_, err = n.receivePiece(m.Piece, transfer.PieceBlock{Bound: []pieces.Bound{{Cluster: n.fleet.Self.Node, Stamp: n.fleet.Self.Shipped}}}, func(bool) {})
 		if err != nil {

@@ -69,7 +69,8 @@ func urgency(kind message.Kind) int {
 		return 0
 	case message.KindInventory, message.KindReceipt:
 		return 2
-	case message.KindLog, message.KindAnswer, message.KindPlan, message.KindPlanCopy, message.KindPagesWanted, message.KindWaybill, message.KindCrateReceipt:
+	case message.KindLog, message.KindAnswer, message.KindPlan, message.KindPlanCopy, message.KindPagesWanted, message.KindWaybill, message.KindCrateReceipt,
+		message.KindKeys, message.KindKeysReceipt:
 		return 3
 	default:
 		return 1

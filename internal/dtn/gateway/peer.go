@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"crypto/hkdf"
 	"crypto/sha256"
 	"errors"
@@ -40,8 +41,9 @@ type peer struct {
 	free        time.Duration // when the contact will have carried all it was given
 	tracked     map[uint64]*line
 	// rest is the parts of a bundle that have yet to be handed over.
-	rest   []link.Outgoing
-	joiner joiner
+	rest    []link.Outgoing
+	joiner  joiner
+	greeter *link.Greeter
 
 	// greetings are the two that the peer may send.
 	greetings    struct{ plain, asking []byte }
@@ -54,7 +56,7 @@ type peer struct {
 }
 
 func newPeer(t *trunk, node contact.Node) *peer {
-	p := &peer{trunk: t, node: node, tracked: map[uint64]*line{}}
+	p := &peer{trunk: t, node: node, tracked: map[uint64]*line{}, greeter: link.NewGreeter(t.config.Hellos, t.loop.Elapsed)}
 	p.greetings.plain, p.greetings.asking = greeting(node, t.config.Self, false), greeting(node, t.config.Self, true)
 	p.alarm = loop.NewAlarm(t.loop, p.pump)
 	return p
@@ -104,7 +106,7 @@ func (p *peer) pump() {
 
 // line chooses a usable one. It is nil if all are busy.
 func (p *peer) line() *line {
-	free := slices.DeleteFunc(p.usable(), func(l *line) bool { return l.waiting == lineDepth })
+	free := slices.DeleteFunc(p.usable(), func(l *line) bool { return l.waiting >= lineDepth })
 	if len(free) == 0 {
 		return nil
 	}
@@ -159,6 +161,7 @@ func (p *peer) take(l *line) bool {
 }
 
 func (p *peer) hand(l *line, out link.Outgoing) {
+	p.sayHello(l, p.greeter.Due(p.node, 1+len(out.Bytes)/link.MTU))
 	data, err := p.wrap(out.Bytes)
 	if err != nil {
 		p.complain(err)
@@ -198,6 +201,25 @@ func (p *peer) wrap(inner []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	return p.wrapUnder(key, inner), nil
+}
+
+// sayHello hands one over, if there is any. It is signed with no secret, since its content proves itself.
+func (p *peer) sayHello(l *line, hello []byte) {
+	if len(hello) == 0 || l.waiting > lineDepth {
+		return
+	}
+	data := p.wrapUnder(make([]byte, sha256.Size), append([]byte{helloMark}, hello...))
+	p.stats.Acks += int64(len(data))
+	l.waiting++
+	written := func() {
+		l.waiting--
+		p.wakeAll()
+	}
+	l.outbox <- handover{data: data, written: func() { p.loop.Post(written) }, retry: func() {}}
+}
+
+func (p *peer) wrapUnder(key, inner []byte) []byte {
 	p.sequence++
 	b := bundle.Bundle{
 		CRC:   bundle.CRC16, // ION writes every primary block anew with this one
@@ -208,7 +230,7 @@ func (p *peer) wrap(inner []byte) ([]byte, error) {
 		b.SetAge(0)
 	}
 	b.Sign(protection(p.config.Self), key)
-	return b.Encode(), nil
+	return b.Encode()
 }
 
 func protection(signer contact.Node) bundle.Integrity {
@@ -218,8 +240,14 @@ func protection(signer contact.Node) bundle.Integrity {
 // unwrap takes only what the peer signed, addresses included. Anyone can reach a
 // gateway, and could otherwise forge a custody signal, or turn a bundle back on its sender.
 func (p *peer) unwrap(b bundle.Bundle, l *line) error {
+	if hello, isHello := bytes.CutPrefix(b.Payload, []byte{helloMark}); isHello {
+		p.greeter.Take(p.node, hello)
+		p.sayHello(l, p.greeter.Answer(p.node))
+		return nil
+	}
 	key, err := p.key()
 	if err != nil {
+		p.sayHello(l, p.greeter.Answer(p.node))
 		return err
 	}
 	want := protection(p.node)
@@ -233,9 +261,11 @@ func (p *peer) unwrap(b bundle.Bundle, l *line) error {
 		err = errors.New("the integrity block does not cover the payload and the addresses")
 	}
 	if err != nil {
+		p.sayHello(l, p.greeter.Answer(p.node))
 		return fmt.Errorf("it delivered a bundle that node %d did not sign: %w", p.node, err)
 	}
 	p.heard = p.Now()
+	p.greeter.Heard(p.node)
 	p.credit(l, b)
 	p.alarm.Within(0)
 	if p.takeGreeting(b.Payload) {

@@ -23,6 +23,8 @@ type Introductions struct {
 	Own []byte
 	// Meet may make Keys know a peer.
 	Meet func(peer contact.Node, introduction []byte) bool
+	// Hellos, unless nil, follow changes of keys.
+	Hellos Hellos
 }
 
 type introducer struct {
@@ -40,10 +42,15 @@ type owedIntroduction struct {
 // Use turns introductions on.
 func (c *Codec) Use(introductions Introductions) {
 	c.introducer = introducer{Introductions: introductions, owed: map[contact.Node]owedIntroduction{}}
+	c.greeter = NewGreeter(introductions.Hellos, c.elapsed)
 }
 
-// Introduce returns the datagram, if any, that should go ahead of a run.
+// Introduce returns the datagrams, if any, that should go ahead of a run.
 func (c *Codec) Introduce(l *Layer, run *Run) [][]byte {
+	return append(c.introduce(l, run), c.cutHello(source{run.To, run.Bearer}, c.greeter.Due(run.To, run.Count))...)
+}
+
+func (c *Codec) introduce(l *Layer, run *Run) [][]byte {
 	if len(c.Own) == 0 || l.Now().Sub(l.Heard(run.To)) < introduceGap {
 		return nil
 	}

@@ -46,10 +46,10 @@ func (r *Ring) Hello(peer contact.Node) []byte {
 // ground to draw another. A relay that was added by a ticket shows that, for sites whose charters do not name it yet.
 func (r *Ring) plea(known *directory, self message.Member) (statements []signing.Statement) {
 	lacks, introduces := known.held.lacks || !known.held.present, self.Role == message.Relay && self.Keys.Ticketed
-	if len(r.keeping.Own.Keys) == 0 || !lacks && !introduces {
+	if len(r.own) == 0 || !lacks && !introduces {
 		return nil
 	}
-	roll, first := known.rollOf(self.Node), r.keeping.Own.Keys[0].Public()
+	roll, first := known.rollOf(self.Node), r.own[0].public
 	for _, e := range roll.Entries {
 		if lacks && e.Holder() == first || introduces && e.Origin == roll.Key {
 			statements = append(statements, e.Chain()...)

@@ -75,14 +75,16 @@ func (r *Ring) install(next *directory) {
 		r.save(next)
 	}
 	change := r.compare(before, next)
-	if change.Own || change.Ground || len(change.Sites) > 0 {
-		next.edition++
+	self, was := next.members[r.private.Node], before.members[r.private.Node]
+	news := change.Own || len(change.Sites) > 0 || next.fleet != before.fleet || next.sites[self.Node] != before.sites[self.Node] || self.Level != was.Level
+	if !news {
+		r.known.Store(next)
+		return
 	}
+	next.edition++
 	r.known.Store(next)
-	if next.edition != before.edition || next.fleet != before.fleet || next.sites[r.private.Node] != before.sites[r.private.Node] {
-		for _, changed := range r.onChange {
-			changed(change)
-		}
+	for _, changed := range r.onChange {
+		changed(change)
 	}
 }
 
@@ -93,11 +95,13 @@ func (r *Ring) compare(before, next *directory) (change Change) {
 		is, _ := next.keyOf(next.ground.Node)
 		change.Ground = was.Key != is.Key
 	}
-	for _, node := range slices.Sorted(maps.Keys(next.sites)) {
-		if node != r.private.Node && next.sites[node] != before.sites[node] {
+	for node, member := range next.members {
+		was, listed := before.members[node]
+		if listed && node != r.private.Node && (next.sites[node] != before.sites[node] || was.Keys.Signing != member.Keys.Signing) {
 			change.Sites = append(change.Sites, node)
 		}
 	}
+	slices.Sort(change.Sites)
 	return change
 }
 
@@ -117,9 +121,9 @@ func (r *Ring) open(known *directory) *directory {
 	next, self := *known, known.members[r.private.Node]
 	key, good := signing.SiteKey{Key: self.Keys.Signing}, true
 	if h := known.historyOf(r.private.Node); len(h.all()) > 0 {
-		own := installedKeys(r.private)
-		for _, secret := range append(slices.Clip(r.keeping.Own.Keys), r.keeping.Own.Inbox) {
-			own.all = append(own.all, holding(secret))
+		own := held{all: slices.Concat(installedKeys(r.private).all, r.own)}
+		if inbox := r.keeping.Own.Inbox; inbox != (Secret{}) {
+			own.all = append(own.all, holding(inbox))
 		}
 		next.held = next.held.opening(h.roll().SiteKeys(), own, self.Keys)
 		key, good = h.inUse()
@@ -136,12 +140,12 @@ func (r *Ring) installed(known *directory) Secret {
 // enrol has a node that joined with no ticket grant its own key with the derived one.
 func (r *Ring) enrol(known *directory) *directory {
 	own, self := r.keeping.Own, known.members[r.private.Node]
-	first := own.Keys[0].Public()
+	first := r.own[0].public
 	if self.Keys.Ticketed || !r.Holds(self.Keys) || slices.ContainsFunc(known.rollOf(self.Node).Entries, func(e signing.Entry) bool { return e.Key == first }) {
 		return known
 	}
 	derived := Secret(r.private.Signing[self.Keys.Version])
-	return known.with([]signing.Statement{derived.grant(known.root, self.Node, signing.Grant{Kind: signing.Member, Key: first, Name: own.Name})})
+	return known.with([]signing.Statement{derived.grant(known.root, self.Node, signing.Grant{Kind: signing.Member, Key: first, Name: own.Name, Badge: own.Badge})})
 }
 
 // succeed makes the node a new key if a rotation asks for one.
@@ -152,20 +156,20 @@ func (r *Ring) succeed(known *directory) *directory {
 		return known
 	}
 	successor := NewSecret(r.keeping.Random)
-	next := known.with([]signing.Statement{latest.grant(known.root, roll.Site, signing.Grant{Kind: signing.Member, Key: successor.Public(), First: own.Keys[0].Public()})})
+	next := known.with([]signing.Statement{latest.grant(known.root, roll.Site, signing.Grant{Kind: signing.Member, Key: successor.Public(), First: r.own[0].public})})
 	own.Keys, own.Rotation, own.Statements = append(slices.Clip(own.Keys), successor), roll.Rotation, next.kept(roll.Site)
 	if r.keeping.Save(own) != nil {
 		return known // nobody may hear of a key that a restart would lose
 	}
-	r.keeping.Own = own
+	r.keeping.Own, r.own = own, append(slices.Clip(r.own), holding(successor))
 	return next
 }
 
 // memberKey is the node's latest good one.
 func (r *Ring) memberKey(roll signing.Roll) (Secret, bool) {
-	for _, secret := range slices.Backward(r.keeping.Own.Keys) {
-		if roll.IsMember(secret.Public()) {
-			return secret, true
+	for _, key := range slices.Backward(r.own) {
+		if roll.IsMember(key.public) {
+			return key.secret, true
 		}
 	}
 	return Secret{}, false
@@ -208,16 +212,27 @@ func (r *Ring) trusts(self message.Member) bool {
 	return self.Keys.Ticketed || r.Holds(self.Keys) || self.Keys.Signing == r.keeping.Own.Origin || r.Endorses(self)
 }
 
-// Draw is for the ground. It makes a site a new key, which it seals to the site's recipients and then forgets.
-// The version follows the clock, so that it is above any that a restored ground has forgotten.
-func (r *Ring) Draw(site, ground signing.Roll, now time.Time) (signing.Statement, error) {
+// Drawing is for the ground. It returns the work of making a new key for each site that needs one, which may be done off the
+// loop. A key is sealed to its site's recipients, and then forgotten. Its version follows the clock, so that it is above any
+// that a restored ground has forgotten.
+func (r *Ring) Drawing(now time.Time) func() ([]signing.Statement, error) {
+	known := r.known.Load()
+	ground := known.fleet.roll()
 	drawer, good := r.memberKey(ground)
-	if !good {
-		return signing.Statement{}, errors.New("this replica's own key is not a good one; `lodestar keys ground` shows it")
+	return func() (drawn []signing.Statement, _ error) {
+		for _, node := range append(slices.Sorted(maps.Keys(known.sites)), ground.Site) {
+			site := known.rollOf(node)
+			if !known.members[node].TakesKeys() || !site.NeedsKey(ground) {
+				continue
+			} else if !good {
+				return nil, errors.New("this replica's own key is not a good one; `lodestar keys ground` shows it")
+			}
+			last, _ := site.InUse(ground)
+			next := signing.SiteKey{Site: node, Version: max(last.Version+1, uint64(max(now.Unix(), 0))), After: site.Ended(), Rotation: site.Rotation}
+			drawn = append(drawn, known.state(drawer, next, []heldKey{holding(NewSecret(r.keeping.Random))}, site.Recipients()))
+		}
+		return drawn, nil
 	}
-	last, _ := site.InUse(ground)
-	next := signing.SiteKey{Site: site.Site, Version: max(last.Version+1, uint64(max(now.Unix(), 0))), After: site.Ended(), Rotation: site.Rotation}
-	return r.known.Load().state(drawer, next, []heldKey{holding(NewSecret(r.keeping.Random))}, site.Recipients()), nil
 }
 
 // state signs a SiteKey that seals some keys to others.

@@ -24,7 +24,9 @@ type Ring struct {
 	// pairKeys holds the *pairKey of each pairing that has been used.
 	pairKeys sync.Map
 
-	keeping  Keeping
+	keeping Keeping
+	// own has the keys of keeping.Own.
+	own      []heldKey
 	onChange []func(Change)
 }
 
@@ -45,6 +47,9 @@ func NewRing(private Private, charter message.Charter) *Ring {
 // OpenRing is NewRing for a member, which can be given new keys of its site. With no Save it signs no statement.
 func OpenRing(private Private, charter message.Charter, keeping Keeping) *Ring {
 	ring := &Ring{private: private, aliasKey: expand(private.Exchange[:], "alias"), keeping: keeping}
+	for _, secret := range keeping.Own.Keys {
+		ring.own = append(ring.own, holding(secret))
+	}
 	ring.known.Store(&directory{root: private.Authority, held: installedKeys(private)})
 	ring.install(ring.known.Load().under(charter).with(keeping.Own.Statements))
 	return ring

@@ -13,7 +13,11 @@ import (
 // Seal encrypts a secret so that only one site can read it, and only under the
 // same label. Its output is random, so it is no part of a replicated command's effect.
 func (r *Ring) Seal(to contact.Node, label string, secret []byte) ([]byte, error) {
-	key, err := r.known.Load().keyOf(to)
+	known := r.known.Load()
+	if AwaitsTicket(known.members[to]) {
+		return nil, fmt.Errorf("%s has no key to seal it to; make its ticket first", known.members[to].Name)
+	}
+	key, err := known.keyOf(to)
 	if err != nil {
 		return nil, err
 	}

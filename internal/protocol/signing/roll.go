@@ -133,7 +133,7 @@ func (r *Roll) follow(granter Entry, limit int) {
 
 // passOn gives what a key's grant of another amounts to. A node cannot choose its inbox, nor a successor its name.
 func (g Grant) passOn(next Grant) (_ Grant, allowed bool) {
-	joined := Grant{Kind: next.Kind, Key: next.Key, Name: next.Name}
+	joined := Grant{Kind: next.Kind, Key: next.Key, Name: next.Name, Badge: next.Badge}
 	if next.Kind == Member {
 		joined.Inbox = g.Inbox
 	}
@@ -143,7 +143,7 @@ func (g Grant) passOn(next Grant) (_ Grant, allowed bool) {
 	case CrewTicket:
 		return joined, next.First == Key{} && next.Kind == Machine
 	case Member, Machine:
-		return Grant{Kind: g.Kind, Key: next.Key, Name: g.Name, Inbox: g.Inbox, First: g.Holder()}, next.First == g.Holder()
+		return Grant{Kind: g.Kind, Key: next.Key, Name: g.Name, Inbox: g.Inbox, First: g.Holder(), Badge: g.Badge}, next.First == g.Holder()
 	}
 	return Grant{}, false
 }
@@ -177,6 +177,9 @@ func (r Roll) Good(key Key) (Entry, bool) {
 	}
 	return r.Entries[at], true
 }
+
+// Is compares two keys, and their standing.
+func (e Entry) Is(other Entry) bool { return e.Grant == other.Grant && e.Good == other.Good && e.Revoked == other.Revoked }
 
 // Chain lists the grants that lead from a signer, or the derived key, to this one.
 func (e Entry) Chain() []Statement { return e.chain }

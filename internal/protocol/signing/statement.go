@@ -124,3 +124,9 @@ func Without(statements, others []Statement) []Statement {
 		return has
 	})
 }
+
+// IsBy reports whether a statement bears a signer's key. It checks no signature.
+func (s Statement) IsBy(signer Signer) bool {
+	signature, err := sshsig.ParseSignature(s.Signature)
+	return err == nil && bytes.Equal(signature.PublicKey.Marshal(), signer.Key)
+}
