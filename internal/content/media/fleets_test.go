@@ -13,7 +13,7 @@ import (
 func TestOnlyTheOwnFleetsMediaAreAccepted(t *testing.T) {
 	ours, theirs, cluster := keys.SeededAuthority(1), keys.SeededAuthority(2), spec.Site{Name: "mars", Node: 7}
 	fleet := spec.Fleet{Ground: spec.Site{Node: 1}, Clusters: []spec.Cluster{{Site: cluster}}}
-	accept := For(ours.Private(cluster), ours.Charter(fleet, nil))
+	accept := For(ours.Private(cluster), keys.Own{}, ours.Charter(fleet, nil))
 	for _, authority := range []keys.Authority{ours, theirs} {
 		for _, rotated := range []bool{false, true} {
 			later := fleet
@@ -50,7 +50,7 @@ func TestACharterDoesNotVouchForIntentsUnderAReplacedKey(t *testing.T) {
 			message.Sign(message.Notice{Slot: message.Slot{Kind: message.KindCharter, From: 1}, Body: wire.Encode(charter)}, charterRing),
 			message.Sign(message.Notice{Slot: message.Slot{Kind: message.KindIntent, From: 1, To: 7, Key: "nav"}}, ring),
 		}
-		err := For(authority.Private(cluster), installed)(&Reader{Label: Label{To: 7, Notices: notices}})
+		err := For(authority.Private(cluster), keys.Own{}, installed)(&Reader{Label: Label{To: 7, Notices: notices}})
 		if (err == nil) != (signed == max(known, chartered)) {
 			t.Errorf("with key %d known, %d in the file's charter and %d on its intent: %v", known, chartered, signed, err)
 		}

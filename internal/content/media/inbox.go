@@ -171,10 +171,18 @@ func (in Inbox) unload(ctx context.Context, path string) (arrival, error) {
 	}
 	defer file.Close()
 	reader, err := NewReader(file)
-	if err == nil {
-		err = reader.Decrypt(in.Unseal)
-	}
 	if err != nil {
+		return arrival{}, err
+	}
+	// The members come first, since they may bring the key that the rest is sealed to.
+	members := slices.DeleteFunc(slices.Clone(reader.Notices), func(signed []byte) bool {
+		notice, _ := message.ParseNotice(signed) // an unreadable one is refused with the rest
+		return notice.Slot.Kind != message.KindMembers
+	})
+	if len(members) > 0 {
+		_ = in.Inject(ctx, members) // they are given again with the rest, which tells of any failure
+	}
+	if err := reader.Decrypt(in.Unseal); err != nil {
 		return arrival{}, err
 	}
 	letGo, err := in.Depot.Unload(reader)

@@ -123,7 +123,7 @@ func deliverBadFiles(t *testing.T, encrypted bool) {
 			t.Fatalf("changed at %d: %v", at, err)
 		}
 	}
-	if _, err := Deliver(t.Context(), bytes.NewReader(file), data, For(keys.Private{Node: 8}, message.Charter{})); !errors.Is(err, ErrWrongSite) {
+	if _, err := Deliver(t.Context(), bytes.NewReader(file), data, For(keys.Private{Node: 8}, keys.Own{}, message.Charter{})); !errors.Is(err, ErrWrongSite) {
 		t.Fatal(err)
 	}
 	if err := deliver([]byte(magic + "\x03")); !strings.Contains(err.Error(), "format 3") {

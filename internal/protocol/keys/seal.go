@@ -6,7 +6,6 @@ import (
 	"fmt"
 
 	"lodestar/internal/dtn/contact"
-	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/signing"
 )
 
@@ -49,11 +48,6 @@ func (r *Ring) Unseal(label string, sealed []byte) ([]byte, error) {
 		return nil, fmt.Errorf("the secret %q is damaged, or was sealed to a key that is not in this node's keys file: %w", label, err)
 	}
 	return secret, nil
-}
-
-// Unseal reads what was sealed to the keys that a site was installed with.
-func (p Private) Unseal(label string, sealed []byte) ([]byte, error) {
-	return NewRing(p, message.Charter{}).Unseal(label, sealed)
 }
 
 func sealInfo(label string) []byte { return []byte("lodestar secret 1 " + label) }
