@@ -11,6 +11,7 @@ import (
 	"lodestar/internal/content/media"
 	"lodestar/internal/node/config"
 	"lodestar/internal/platform/exit"
+	"lodestar/internal/protocol/keys"
 )
 
 func init() { register(newImport) }
