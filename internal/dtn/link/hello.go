@@ -14,8 +14,8 @@ import (
 // the peer is heard under the present key, ever more seldom. Over a link that works one way, that is for ever.
 
 const (
-	// A hello is repeated after firstRepeat datagrams, and then after repeatGrowth times as many, up to lastRepeat.
-	firstRepeat, repeatGrowth, lastRepeat = 8, 8, 512
+	// A hello is repeated after firstRepeat datagrams, and then after each laterRepeat.
+	firstRepeat, laterRepeat = 16, 512
 	// It is also repeated after helloGap, which doubles up to lastHelloGap. A peer that leaves helloGap unanswered may have lost the key.
 	helloGap, lastHelloGap = 2 * time.Minute, 16 * time.Minute
 	// answerGap is the least time between two answers to a peer's datagrams that do not open. Anyone can send those.
@@ -51,7 +51,7 @@ type greeting struct {
 	since           time.Duration
 	// The next is due at a time, or once so many datagrams are no longer left.
 	at, gap    time.Duration
-	left, step int
+	left       int
 	nextAnswer time.Duration
 }
 
@@ -100,13 +100,17 @@ func (g *Greeter) Due(peer contact.Node, datagrams int) []byte {
 	p.left -= datagrams
 	switch {
 	case now >= p.at:
-		p.at, p.gap, p.step = now+p.gap, min(2*p.gap, lastHelloGap), firstRepeat
+		// After a long pause this is a new contact, whose start may well be lost.
+		p.left = laterRepeat
+		if p.at == 0 || now-p.at > helloGap {
+			p.left = firstRepeat
+		}
+		p.at, p.gap = now+p.gap, min(2*p.gap, lastHelloGap)
 	case p.left <= 0:
-		p.step = min(p.step*repeatGrowth, lastRepeat)
+		p.left = laterRepeat
 	default:
 		return nil
 	}
-	p.left = p.step
 	return g.hellos.Hello(peer)
 }
 

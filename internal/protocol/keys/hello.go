@@ -30,12 +30,16 @@ func (r *Ring) Hello(peer contact.Node) []byte {
 			statements = append(statements, h.roll().Proof(known.fleet.roll())...)
 		}
 	}
-	statements = append(statements, r.plea(known, self)...)
+	statements = slices.Concat(statements, r.plea(known, self))
+	// The ground's own slices mend its neighbours' views of other sites. Only a hello can mend a site's view of itself.
+	if h := known.sites[peer]; h != nil {
+		statements = append(statements, h.roll().Ruling()...)
+	}
 	// A peer that has not heard of a signer's end may go by what its thief has said.
 	if len(statements) == 0 && len(known.rules().Revoked) == 0 {
 		return nil
 	}
-	said := hello{Statements: signing.Union(statements, known.rules().Statements, known.fleet.roll().Revocations())}
+	said := hello{Statements: signing.Union(statements, known.rules().Statements, known.fleet.roll().Ruling())}
 	if known.ground.Keys.Version > 0 {
 		said.Ground = known.ground.Keys
 	}
@@ -49,14 +53,14 @@ func (r *Ring) plea(known *directory, self message.Member) (statements []signing
 	if len(r.own) == 0 || !lacks && !introduces {
 		return nil
 	}
-	roll, first := known.rollOf(self.Node), r.own[0].public
+	roll := known.rollOf(self.Node)
+	if lacks {
+		return roll.Plea()
+	}
 	for _, e := range roll.Entries {
-		if lacks && e.Holder() == first || introduces && e.Origin == roll.Key {
+		if e.Origin == roll.Key {
 			statements = append(statements, e.Chain()...)
 		}
-	}
-	if lacks {
-		statements = append(statements, roll.Exposure(known.fleet.roll())...)
 	}
 	return statements
 }

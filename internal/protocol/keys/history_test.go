@@ -357,7 +357,12 @@ func (h *history) checkThieves() string {
 			if judge.private.Node == groundNode {
 				holds = slices.Concat(holds, h.ledger.rolls[1])
 			}
-			if !slices.ContainsFunc(holds, thief.answer.Is) {
+			// What a site has handed to a stolen signer's member, the ground can learn only from that site.
+			untold := func(s signing.Statement) bool {
+				claim, _, _ := s.Open()
+				return claim.SiteKey != nil && claim.SiteKey.Version == 0 && !slices.ContainsFunc(holds, s.Is)
+			}
+			if !slices.ContainsFunc(holds, thief.answer.Is) || h.misled && slices.ContainsFunc(h.said, untold) {
 				continue
 			}
 			// All that the judge believes, encrypts or seals follows from this key.
@@ -401,9 +406,30 @@ func TestNoHistoryStrandsASiteOrTrustsAThief(t *testing.T) {
 				h := &history{world: newWorld(uint64(seed), seed%3 == 0)}
 				h.play()
 				if fault := h.check(); fault != "" {
-					t.Errorf("history %d (derived: %v): %s, after: %s", seed, h.roll(siteNode).Derived, fault, strings.Join(h.trace, "; "))
+					t.Errorf("history %d (derived: %v): %s, after: %s%s", seed, h.roll(siteNode).Derived, fault, strings.Join(h.trace, "; "), h.describe())
 				}
 			}
 		})
 	}
+}
+
+// describe lists what each end knows, for a history that has failed.
+func (h *history) describe() string {
+	var out strings.Builder
+	list := func(name string, statements []signing.Statement) {
+		rules := signing.Read(h.authority.Public(), statements)
+		ground, site := rules.Roll(h.roll(groundNode).Origin, statements), rules.Roll(h.roll(siteNode).Origin, statements)
+		for _, roll := range []signing.Roll{ground, site} {
+			key, good := roll.InUse(ground)
+			fmt.Fprintf(&out, "\n%s, of node %d: key %s good %v, to %s, ended %s, %d revoked signers", name, roll.Site, key.Key, good, roll.GivenTo(key), roll.Ended(), len(rules.Revoked))
+			for _, e := range roll.Entries {
+				fmt.Fprintf(&out, "\n\t%s, inbox %s, good %v, revoked %v", e.Describe(), e.Inbox, e.Good, e.Revoked)
+			}
+		}
+	}
+	list("the ledger", slices.Concat(h.ledger.rolls[0], h.ledger.rolls[1]))
+	for _, n := range append([]*node{leader(h.replicas)}, h.members...) {
+		list(n.own.Name, n.All())
+	}
+	return out.String()
 }

@@ -186,12 +186,18 @@ func (r *Ring) handOver(known *directory, orAny bool) []signing.Statement {
 	if !good || !known.held.present || known.held.lacks || !self.TakesKeys() || r.keeping.Save == nil || !r.trusts(self) {
 		return nil
 	}
-	keys, lacking := []heldKey{known.held.inUse}, roll.Lacking(roll.Had(known.held.inUse.public))
+	inUse, _ := roll.InUse(known.fleet.roll())
+	if !roll.KnowsAsMuchAs(inUse) {
+		return nil
+	}
+	keys, lacking := []heldKey{known.held.inUse}, roll.Lacking(inUse)
 	for _, key := range known.held.all {
 		// Nothing was sealed to a derived key that is installed ahead of its use, nor to the origin of a later ticket.
 		version := slices.Index(r.private.Signing, [32]byte(key.secret))
 		unused := version > int(self.Keys.Version) || version >= 0 && r.keeping.Own.Inbox != Secret{} && key.public != roll.Key
-		if unused || key == known.held.inUse {
+		// A later key may be one whose drawer this node has yet to hear approved.
+		later := roll.Had(key.public).Version > inUse.Version && !roll.KnowsAsMuchAs(roll.Had(key.public))
+		if unused || later || key == known.held.inUse {
 			continue
 		}
 		keys = append(keys, key)
@@ -227,8 +233,7 @@ func (r *Ring) Drawing(now time.Time) func() ([]signing.Statement, error) {
 			} else if !good {
 				return nil, errors.New("this replica's own key is not a good one; `lodestar keys ground` shows it")
 			}
-			last, _ := site.InUse(ground)
-			next := signing.SiteKey{Site: node, Version: max(last.Version+1, uint64(max(now.Unix(), 0))), After: site.Ended(), Rotation: site.Rotation}
+			next := site.Next(ground, uint64(max(now.Unix(), 0)))
 			drawn = append(drawn, known.state(drawer, next, []heldKey{holding(NewSecret(r.keeping.Random))}, site.Recipients()))
 		}
 		return drawn, nil

@@ -115,6 +115,8 @@ type SiteKey struct {
 	Sealed   []Sealed `cbor:"7,keyasint,omitempty"`
 	// Earlier is set in a handover. Each box then has their secrets too, since apps' secrets were sealed to them.
 	Earlier []Key `cbor:"8,keyasint,omitempty"`
+	// Signers has the hash of each that had been revoked when it was drawn.
+	Signers []Key `cbor:"9,keyasint,omitempty"`
 }
 
 // Keys lists those whose secrets each box has, in that order.

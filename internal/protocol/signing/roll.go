@@ -1,6 +1,7 @@
 package signing
 
 import (
+	"crypto/sha256"
 	"slices"
 )
 
@@ -16,8 +17,10 @@ type Roll struct {
 	// Rotation is the highest that a good signer has asked for.
 	Rotation uint32
 
-	changes  []change
-	siteKeys []drawn
+	// formerSigners has the hash of each revoked one.
+	formerSigners []Key
+	changes       []change
+	siteKeys      []drawn
 	// revoked, members and machines are the good signers' lists.
 	revoked, members, machines []Key
 	derivedLost                bool
@@ -53,6 +56,9 @@ type drawn struct {
 // Roll passes over the statements that are about anything else.
 func (r Rules) Roll(origin Origin, statements []Statement) Roll {
 	roll := Roll{Origin: origin, Fleet: r.Fleet()}
+	for _, signer := range r.Revoked {
+		roll.formerSigners = append(roll.formerSigners, sha256.Sum256(signer.Key))
+	}
 	for _, statement := range Union(statements) {
 		site, aboutKeys := statement.Site()
 		if aboutKeys && site == origin.Site {
@@ -156,8 +162,7 @@ func (r *Roll) add(grant Grant, byGood bool, chain []Statement) bool {
 	revoked := slices.Contains(r.revoked, grant.Key) || slices.Contains(r.members, grant.Holder())
 	switch grant.Kind {
 	case Derived:
-		// It was the site's key, so it has been handed to every member.
-		revoked = len(r.Ended()) > 0 || r.derivedLost
+		revoked = len(r.Ended()) > 0
 	case Machine, CrewTicket:
 		revoked = revoked || slices.Contains(r.machines, grant.Holder())
 	case Ticket, Member:
@@ -167,7 +172,14 @@ func (r *Roll) add(grant Grant, byGood bool, chain []Statement) bool {
 }
 
 // Ended lists all that has been revoked, of what could hold the site's key.
-func (r Roll) Ended() []Key { return inOrder(slices.Concat(r.revoked, r.members)) }
+func (r Roll) Ended() []Key {
+	ended := slices.Concat(r.revoked, r.members)
+	// The derived key was the site's too, so it has been handed to every member.
+	if r.derivedLost || r.Derived && len(ended) > 0 {
+		ended = append(ended, r.Key)
+	}
+	return inOrder(ended)
+}
 
 // Good gives a key's entry if it is good.
 func (r Roll) Good(key Key) (Entry, bool) {
@@ -179,7 +191,9 @@ func (r Roll) Good(key Key) (Entry, bool) {
 }
 
 // Is compares two keys, and their standing.
-func (e Entry) Is(other Entry) bool { return e.Grant == other.Grant && e.Good == other.Good && e.Revoked == other.Revoked }
+func (e Entry) Is(other Entry) bool {
+	return e.Grant == other.Grant && e.Good == other.Good && e.Revoked == other.Revoked
+}
 
 // Chain lists the grants that lead from a signer, or the derived key, to this one.
 func (e Entry) Chain() []Statement { return e.chain }

@@ -85,6 +85,21 @@ func (r Roll) OutlastsAWipe(ground Roll) bool {
 	return inAnInbox(r.originKey()) && !slices.ContainsFunc(r.siteKeys, lost)
 }
 
+// KnowsAsMuchAs reports whether the roll has every revocation that a key was drawn after. A member
+// that lacks one must not hand that key on, since it would take the thief for a recipient.
+func (r Roll) KnowsAsMuchAs(key SiteKey) bool {
+	within := func(some, all []Key) bool {
+		return !slices.ContainsFunc(some, func(one Key) bool { return !slices.Contains(all, one) })
+	}
+	return within(key.After, r.Ended()) && within(key.Signers, r.formerSigners)
+}
+
+// Next is the key after the one in use, as yet with no secret. Its Version is at least a given one.
+func (r Roll) Next(ground Roll, version uint64) SiteKey {
+	last, _ := r.InUse(ground)
+	return SiteKey{Site: r.Site, Version: max(last.Version+1, version), After: r.Ended(), Signers: inOrder(r.formerSigners), Rotation: r.Rotation}
+}
+
 // Lacking lists the Recipients that have not been given a key.
 func (r Roll) Lacking(key SiteKey) []Key {
 	given := r.GivenTo(key)
@@ -101,7 +116,7 @@ func (r Roll) NeedsKey(ground Roll) bool {
 			return !slices.ContainsFunc(r.Entries, func(e Entry) bool { return e.Good && e.Kind == Member && (e.Inbox == to || e.Key == to) })
 		})
 	}
-	return len(r.Recipients()) > 0 && (!good || key.Rotation < r.Rotation || len(lacking) > 0)
+	return len(r.Recipients()) > 0 && (!good || !r.KnowsAsMuchAs(key) || key.Rotation < r.Rotation || len(lacking) > 0)
 }
 
 // SiteKeys lists those that the site has had, and their handovers. Whoever opens one can see that it is genuine.
@@ -175,25 +190,25 @@ func (r Roll) Proof(ground Roll) (proof []Statement) {
 			proof = slices.Concat(proof, giver.chain, []Statement{handover.statement})
 		}
 	}
-	// A node that has heard of a signer's end, and not of what was renewed, would take the key for a thief's.
-	if slices.ContainsFunc(r.changes, func(c change) bool { return c.bySigner && !c.good }) {
-		for _, c := range r.changes {
-			if c.good {
-				proof = append(proof, c.statement)
-			}
-		}
-	}
 	return proof
 }
 
-// Revocations lists the statements that end anything which could hold the site's key.
-func (r Roll) Revocations() (statements []Statement) {
+// Ruling lists what good signers have said of the keys that may hold the site's, once the site has changed at all.
+// A node that had a revocation, and not the later grant or renewal, would refuse the key in use.
+func (r Roll) Ruling() (statements []Statement) {
+	if len(r.siteKeys)+len(r.Ended())+len(r.formerSigners) == 0 {
+		return nil
+	}
 	for _, c := range r.changes {
-		if c.good && len(c.Revoke)+len(c.Members) > 0 {
+		if c.good && c.bearsOnTheSiteKey() {
 			statements = append(statements, c.statement)
 		}
 	}
 	return statements
+}
+
+func (c KeyChange) bearsOnTheSiteKey() bool {
+	return len(c.Revoke)+len(c.Members) > 0 || slices.ContainsFunc(c.Grants, func(g Grant) bool { return g.Kind == Ticket || g.Kind == Member })
 }
 
 // Drawn is those of some statements in which the ground gives a site a key. One that is no neighbour needs no more.
@@ -204,13 +219,16 @@ func Drawn(statements []Statement) []Statement {
 	})
 }
 
-// Exposure lists what may keep the latest key from being good, for a ground that does not know it.
-func (r Roll) Exposure(ground Roll) []Statement {
-	statements := r.Revocations()
-	key, _ := r.InUse(ground)
-	for _, e := range r.Entries {
-		if !e.Good && slices.ContainsFunc(r.GivenTo(key), func(to Key) bool { return to == e.Key || to == e.Inbox }) {
-			statements = append(statements, e.chain...)
+// Plea lists all that the ground needs to draw a key which this view of the site would take.
+func (r Roll) Plea() (statements []Statement) {
+	for _, c := range r.changes {
+		if c.taken && c.bearsOnTheSiteKey() {
+			statements = append(statements, c.statement)
+		}
+	}
+	for _, key := range r.siteKeys {
+		if key.Version == 0 && slices.ContainsFunc(key.Sealed, func(s Sealed) bool { return r.lapsed(s.To) }) {
+			statements = append(statements, key.statement)
 		}
 	}
 	return statements

@@ -9,9 +9,12 @@ package signing
 import (
 	"bytes"
 	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/hiddeco/sshsig"
 	"golang.org/x/crypto/ssh"
@@ -77,10 +80,7 @@ func Sign(key ssh.Signer, claim Claim) (Statement, error) {
 
 // Open returns what a statement claims, and the key that signed it. Whether that key may say so is for Rules.
 func (s Statement) Open() (Claim, Signer, error) {
-	signature, err := sshsig.ParseSignature(s.Signature)
-	if err == nil {
-		err = sshsig.Verify(bytes.NewReader(s.Claim), signature, signature.PublicKey, sshsig.HashSHA512, namespace)
-	}
+	by, err := s.signer()
 	if err != nil {
 		return Claim{}, Signer{}, fmt.Errorf("its signature is damaged: %w", err)
 	}
@@ -88,7 +88,41 @@ func (s Statement) Open() (Claim, Signer, error) {
 	if err != nil {
 		return Claim{}, Signer{}, errors.New("its signature is of something that this version cannot read")
 	}
-	return claim, Signer{Key: signature.PublicKey.Marshal()}, nil
+	return claim, by, nil
+}
+
+// sound remembers who signed the statements that were lately checked. A roll is read again at each
+// change, and its signatures would be nine tenths of that work.
+var sound = struct {
+	sync.RWMutex
+	by map[[sha256.Size]byte]Signer
+}{by: map[[sha256.Size]byte]Signer{}}
+
+const mostSound = 1 << 14
+
+func (s Statement) signer() (Signer, error) {
+	sum := sha256.Sum256(slices.Concat(binary.AppendUvarint(nil, uint64(len(s.Claim))), s.Claim, s.Signature))
+	sound.RLock()
+	by, known := sound.by[sum]
+	sound.RUnlock()
+	if known {
+		return by, nil
+	}
+	signature, err := sshsig.ParseSignature(s.Signature)
+	if err == nil {
+		err = sshsig.Verify(bytes.NewReader(s.Claim), signature, signature.PublicKey, sshsig.HashSHA512, namespace)
+	}
+	if err != nil {
+		return Signer{}, err
+	}
+	by = Signer{Key: slices.Clip(signature.PublicKey.Marshal())}
+	sound.Lock()
+	defer sound.Unlock()
+	if len(sound.by) >= mostSound {
+		clear(sound.by)
+	}
+	sound.by[sum] = by
+	return by, nil
 }
 
 // Site is the one whose keys a statement is about. It checks no signature.
