@@ -2,6 +2,7 @@ package custody
 
 import (
 	"slices"
+	"time"
 
 	"lodestar/internal/content/digest"
 	"lodestar/internal/dtn/contact"
@@ -12,6 +13,9 @@ import (
 	"lodestar/internal/protocol/signing"
 	"lodestar/internal/protocol/wire"
 )
+
+// handOnAfter is how long a follower leaves it to the leader to hand earlier keys on. It may hold one that the leader lacks.
+const handOnAfter = 5 * time.Second
 
 // Ring is the part of a keys.Ring that follows statements.
 type Ring interface {
@@ -26,9 +30,9 @@ type Ring interface {
 
 // Keys takes statements where the charter does not: among a site's replicas, and from there to the ground.
 type Keys struct {
-	node  *Node
-	ring  Ring
-	alarm *loop.Alarm
+	node           *Node
+	ring           Ring
+	alarm, handing *loop.Alarm
 	// shared is what the siblings were last sent.
 	shared []signing.Statement
 	// returned are what the sites have given back to a restored ground, by sender.
@@ -39,7 +43,7 @@ type Keys struct {
 func newKeys(n *Node) *Keys {
 	k := &Keys{node: n, ring: n.config.Ring, returned: map[contact.Node][]signing.Statement{}, onNews: func() {}}
 	if k.ring != nil {
-		k.alarm = loop.NewAlarm(n.loop, k.review)
+		k.alarm, k.handing = loop.NewAlarm(n.loop, k.review), loop.NewAlarm(n.loop, k.ring.HandOn)
 		// The ring may change in the middle of a link's turn, or of a charter's adoption.
 		k.ring.OnChange(func(change keys.Change) { n.loop.Post(func() { k.changed(change) }) })
 	}
@@ -130,6 +134,8 @@ func (k *Keys) review() {
 	}
 	if n.active() {
 		k.ring.HandOn()
+	} else {
+		k.handing.Within(loop.Wall(n.loop, handOnAfter))
 	}
 	if kept := k.ring.Kept(); n.siblings != nil && !slices.EqualFunc(kept, k.shared, signing.Statement.Is) {
 		k.shared = kept

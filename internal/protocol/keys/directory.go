@@ -145,7 +145,7 @@ func (d *directory) with(statements []signing.Statement) *directory {
 	if news := signing.Without(bySite[d.ground.Node], d.fleet.all()); len(news) > 0 {
 		tried := d.withGround(d.ground.Keys, news)
 		good, void := tried.fleet.roll().Sorted(tried.fleet.roll())
-		if kept, adds := adding(d.fleet.all(), slices.Concat(tried.rules().Statements, good), void); adds {
+		if kept, adds := adding(d, d.fleet, slices.Concat(tried.rules().Statements, good), void); adds {
 			next = d.withFleet(kept).readAgain()
 		}
 	}
@@ -157,7 +157,7 @@ func (d *directory) with(statements []signing.Statement) *directory {
 			continue
 		}
 		good, void := next.rules().Roll(member.Origin(), slices.Concat(known, news)).Sorted(next.fleet.roll())
-		kept, adds := adding(known, good, void)
+		kept, adds := adding(next, next.sites[site], good, void)
 		if !adds {
 			continue
 		}
@@ -171,9 +171,12 @@ func (d *directory) with(statements []signing.Statement) *directory {
 }
 
 // adding is false if void statements would only take the place of others, as a thief could have them do without end.
-func adding(known, good, void []signing.Statement) (kept []signing.Statement, adds bool) {
-	kept = signing.Union(good, void)
-	return kept, len(kept) > len(known) || len(signing.Without(good, known)) > 0
+func adding(d *directory, known *history, good, void []signing.Statement) (kept []signing.Statement, adds bool) {
+	var wasVoid []signing.Statement
+	if known != nil {
+		_, wasVoid = known.roll().Sorted(d.fleet.roll())
+	}
+	return signing.Union(good, void), len(void) > len(wasVoid) || len(signing.Without(good, known.all())) > 0
 }
 
 // readAgain is for a directory that has not been installed, whose ground's history is new.

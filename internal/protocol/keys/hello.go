@@ -35,8 +35,10 @@ func (r *Ring) Hello(peer contact.Node) []byte {
 	if h := known.sites[peer]; h != nil {
 		statements = append(statements, h.roll().Ruling()...)
 	}
-	// A peer that has not heard of a signer's end may go by what its thief has said.
-	if len(statements) == 0 && len(known.rules().Revoked) == 0 {
+	// A peer that has not heard of a signer's end may go by what its thief has said, and one that has may lack what was renewed.
+	if len(known.rules().Revoked) > 0 {
+		statements = append(statements, known.rollOf(self.Node).Ruling()...)
+	} else if len(statements) == 0 {
 		return nil
 	}
 	said := hello{Statements: signing.Union(statements, known.rules().Statements, known.fleet.roll().Ruling())}

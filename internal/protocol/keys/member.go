@@ -176,7 +176,7 @@ func (r *Ring) memberKey(roll signing.Roll) (Secret, bool) {
 }
 
 // HandOn seals the site's earlier keys to its recipients, so that whoever joins can open the secrets
-// that were sealed to those. The leader calls it, since one member is enough.
+// that were sealed to those. One member is mostly enough, so the others should wait for the leader.
 func (r *Ring) HandOn() { r.Learn(r.handOver(r.known.Load(), true)) }
 
 // handOver gives all the keys that the node holds to the recipients that lack the one in use, or any. So a spare needs no link.

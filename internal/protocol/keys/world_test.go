@@ -158,10 +158,9 @@ func leader(nodes []*node) *node {
 // confer has a site's nodes exchange statements on their LAN.
 func confer(nodes []*node) {
 	for news := len(nodes) > 0; news; {
-		before := len(leader(nodes).Kept())
-		leader(nodes).HandOn()
-		news = len(leader(nodes).Kept()) != before
+		news = false
 		for _, from := range nodes {
+			from.HandOn()
 			for _, to := range nodes {
 				news = to.Learn(from.Kept()) || news
 			}

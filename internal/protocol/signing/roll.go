@@ -42,7 +42,7 @@ type change struct {
 	by        Signer
 	// bySigner is set for a signer or the root, and good unless that was revoked.
 	bySigner, good bool
-	// taken is set once it has added to the roll.
+	// taken is set for a signer's, and for a grant that its key could make.
 	taken bool
 }
 
@@ -106,7 +106,6 @@ func (r *Roll) grant() {
 		r.add(Grant{Kind: Derived, Key: r.Key, Inbox: r.Key}, true, nil)
 	}
 	// All that is good comes first, so a key that has two grants goes by the good one.
-	followed := 0
 	for _, good := range []bool{true, false} {
 		for _, c := range r.changes {
 			for _, grant := range c.Grants {
@@ -115,26 +114,28 @@ func (r *Roll) grant() {
 				}
 			}
 		}
-		for limit := len(r.Entries) + map[bool]int{true: mostGranted, false: mostPending}[good]; followed < len(r.Entries); followed++ {
+		room := map[bool]int{true: mostGranted, false: mostPending}[good]
+		for followed := 0; followed < len(r.Entries); followed++ {
 			if r.Entries[followed].Good == good {
-				r.follow(r.Entries[followed], limit)
+				room = r.follow(r.Entries[followed], room)
 			}
 		}
-		followed = 0
 	}
 }
 
-// follow adds what one key has granted, until there are so many entries.
-func (r *Roll) follow(granter Entry, limit int) {
+// follow takes up to so many of one key's grants, and returns the room that is left. A grant of a
+// key that a signer has granted too is kept, since that signer may turn out to be a thief.
+func (r *Roll) follow(granter Entry, room int) int {
 	for i, c := range r.changes {
-		if c.bySigner || len(c.Grants) != 1 || len(r.Entries) >= limit || c.by.plain() != granter.Key {
+		if c.taken || len(c.Grants) != 1 || room == 0 || c.by.plain() != granter.Key {
 			continue
 		}
-		grant, allowed := granter.passOn(c.Grants[0])
-		if allowed && r.add(grant, granter.Good, append(slices.Clip(granter.chain), c.statement)) {
-			r.changes[i].taken = true
+		if grant, allowed := granter.passOn(c.Grants[0]); allowed {
+			r.add(grant, granter.Good, append(slices.Clip(granter.chain), c.statement))
+			r.changes[i].taken, room = true, room-1
 		}
 	}
+	return room
 }
 
 // passOn gives what a key's grant of another amounts to. A node cannot choose its inbox, nor a successor its name.
@@ -154,10 +155,10 @@ func (g Grant) passOn(next Grant) (_ Grant, allowed bool) {
 	return Grant{}, false
 }
 
-// add reports whether the key is new to its holder. A thief may claim another's key as its own successor, so holders are kept apart.
-func (r *Roll) add(grant Grant, byGood bool, chain []Statement) bool {
+// add passes over a key that its holder has already. A thief may claim another's key as its own successor, so holders are kept apart.
+func (r *Roll) add(grant Grant, byGood bool, chain []Statement) {
 	if slices.ContainsFunc(r.Entries, func(e Entry) bool { return e.Key == grant.Key && e.Holder() == grant.Holder() }) {
-		return false
+		return
 	}
 	revoked := slices.Contains(r.revoked, grant.Key) || slices.Contains(r.members, grant.Holder())
 	switch grant.Kind {
@@ -168,7 +169,6 @@ func (r *Roll) add(grant Grant, byGood bool, chain []Statement) bool {
 	case Ticket, Member:
 	}
 	r.Entries = append(r.Entries, Entry{Grant: grant, Good: byGood && !revoked, Revoked: revoked, chain: chain})
-	return true
 }
 
 // Ended lists all that has been revoked, of what could hold the site's key.
