@@ -82,6 +82,7 @@ func New(seed uint64) (*Case, error) {
 	drawRestores(c)
 	drawRegions(c)
 	drawEdits(c)
+	drawRekeyings(c)
 	drawGrants(c)
 	return c, drawBearers(c)
 }

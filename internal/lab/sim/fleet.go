@@ -308,10 +308,16 @@ func (r *run) openCustody(n *node, p *world.Process, site spec.Site, config cust
 	if r.asWide {
 		config.Bounds.Joined, config.Bounds.Crowded = 1, 1
 	}
-	trust := ring{Ring: keys.NewRing(r.authority.Private(site), installed), self: site.Node, adopted: n.adopted, stolen: &r.upgrades.stolen}
-	trust.signatures, trust.rotates = r.signatures, r.spareKeys > 0
+	trust := ring{self: site.Node, adopted: n.adopted, stolen: &r.upgrades.stolen}
+	trust.signatures, trust.rotates = r.signatures, r.spareKeys > 0 || r.locksmith != nil
+	var links link.Links = r.radio.Attach(p, link.Config{Self: site.Node, Ground: r.scenario.Fleet.Ground.Node, Plan: plan})
+	if r.locksmith == nil {
+		trust.Ring = keys.NewRing(r.authority.Private(site), installed)
+	} else {
+		trust.Ring = r.locksmith.open(n.target, r.authority.Private(site), installed)
+		config.Ring, links = trust.Ring, keyed(links, trust.Ring, p.Elapsed)
+	}
 	config.Trust, config.DecodePlan, n.ring = trust, r.decodePlan, trust.Ring
-	links := r.radio.Attach(p, link.Config{Self: site.Node, Ground: r.scenario.Fleet.Ground.Node, Plan: plan})
 	n.tap = r.tap(p, site.Node, r.corrupted(site.Name, p, links))
 	config.Links, config.Observe, config.ObserveSent = n.tap, n.tap.arrived, n.tap.sent
 	n.custody = custody.New(config)

@@ -46,6 +46,7 @@ type Script struct {
 	Lies     []Lie
 	// Rotations are in order of time.
 	Rotations []Rotation
+	Rekeyings []Rekeying `json:",omitempty"`
 	// Plans, in order of time, replace the scenario's plan in what nodes are
 	// told. They are installed with the first.
 	Plans     []Replan
@@ -181,6 +182,7 @@ type run struct {
 	neverAhead  NeverAhead
 	aheadFailed bool
 	pipeline    *pipeline
+	locksmith   *locksmith
 
 	// files, if a test sets it, replaces every machine's.
 	files agent.DataFiles
@@ -219,6 +221,7 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) (outcome *O
 // schedule sets the people going, and the flips.
 func (r *run) schedule(script Script) {
 	r.rotate(r.scenario.Fleet, script.Rotations)
+	r.locksmith.play(script.Rekeyings)
 	r.replan(script.Plans)
 	if script.Grants != nil {
 		r.provider = &provider{run: r, terms: *script.Grants, granted: r.scenario}
@@ -270,6 +273,7 @@ func newRun(s *scenario.Scenario, options Options) *run {
 	r.rescues, r.commanded, r.near = options.Rescues, len(options.Commands) > 0, options.Near
 	r.reserving = slices.ContainsFunc(options.Commands, func(c usage.Command) bool { return c.Settings.GPUs+c.Settings.Memory > 0 })
 	r.spareKeys, r.asWide = spareKeys(options.Rotations), options.AsWide
+	r.locksmith = newLocksmith(r, options.Script)
 	r.neverAhead, r.regions = options.NeverAhead, options.Regions
 	r.board = play.NewBoard(&r.log)
 	if ahead := lookahead(s, options); ahead > 0 {
@@ -378,6 +382,7 @@ func (r *run) finish() *Outcome {
 	r.checkOutboxes()
 	r.findings = append(r.findings, unnoticedImages(r)...)
 	r.checkShares()
+	r.locksmith.check()
 	r.checkHealed()
 	r.checkLogbooks()
 	outcome := &Outcome{Result: r.check(), Events: r.events(), Faults: r.played, Decisions: r.decider.ops, Callbacks: r.world.Events()}

@@ -360,7 +360,8 @@ func (h *history) checkThieves() string {
 			// What a site has handed to a stolen signer's member, the ground can learn only from that site.
 			untold := func(s signing.Statement) bool {
 				claim, _, _ := s.Open()
-				return claim.SiteKey != nil && claim.SiteKey.Version == 0 && !slices.ContainsFunc(holds, s.Is)
+				toAThief := claim.Keys != nil && len(claim.Keys.Grants) == 1 && slices.Contains(h.forged, claim.Keys.Grants[0].Key)
+				return (toAThief || claim.SiteKey != nil && claim.SiteKey.Version == 0) && !slices.ContainsFunc(holds, s.Is)
 			}
 			if !slices.ContainsFunc(holds, thief.answer.Is) || h.misled && slices.ContainsFunc(h.said, untold) {
 				continue
