@@ -17,7 +17,7 @@ func (i *Issuer) LimitedPEM() []byte {
 		RawSubject: i.certificate.RawSubject, NotBefore: validFrom, NotAfter: validUntil,
 		IsCA: true, BasicConstraintsValid: true, MaxPathLenZero: true,
 		KeyUsage: x509.KeyUsageCertSign, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth},
-		PermittedDNSDomainsCritical: true, PermittedDNSDomains: []string{memberName},
+		PermittedDNSDomainsCritical: true, PermittedDNSDomains: []string{MemberName},
 	}
 	for _, address := range i.site.Addresses {
 		ip := net.ParseIP(address.Host)

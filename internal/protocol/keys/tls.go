@@ -28,9 +28,9 @@ var (
 	validUntil = time.Date(9999, time.December, 31, 23, 59, 59, 0, time.UTC)
 )
 
-// memberName is in every member's certificate. Members check it in place of a
+// MemberName is in every member's certificate. Members check it in place of a
 // host name, so addresses can change without new certificates.
-const memberName = "member.lodestar.internal"
+const MemberName = "member.lodestar.internal"
 
 // BuilderName is in a builder's certificate in its place, so that no member takes a builder for another member.
 const BuilderName = "builder.lodestar.internal"
@@ -83,7 +83,7 @@ type Identity struct {
 // Issue makes a member's identity. hosts are the names by which clients from
 // outside the site reach it.
 func (i *Issuer) Issue(peer lan.Peer, hosts ...string) Identity {
-	template := &x509.Certificate{DNSNames: []string{memberName}, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth}}
+	template := &x509.Certificate{DNSNames: []string{MemberName}, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth}}
 	for _, host := range hosts {
 		if ip := net.ParseIP(host); ip != nil {
 			template.IPAddresses = append(template.IPAddresses, ip)
@@ -122,7 +122,7 @@ func (i Identity) MutualTLS() (*tls.Config, error) {
 	}
 	return &tls.Config{
 		MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{certificate},
-		RootCAs: site, ServerName: memberName,
+		RootCAs: site, ServerName: MemberName,
 		ClientCAs: site, ClientAuth: tls.RequireAndVerifyClientCert,
 	}, nil
 }
@@ -132,7 +132,7 @@ func PeerOf(state tls.ConnectionState) (lan.Peer, error) {
 	if len(state.VerifiedChains) == 0 {
 		return lan.Peer{}, errors.New("the peer has no verified certificate")
 	}
-	return peerNamed(state.VerifiedChains[0][0].Subject.CommonName)
+	return PeerNamed(state.VerifiedChains[0][0].Subject.CommonName)
 }
 
 // Names gives the site and the member that an identity is for.
@@ -144,11 +144,11 @@ func (i Identity) Names() (site contact.Node, member lan.Peer, err error) {
 	if err != nil {
 		return site, member, fmt.Errorf("reading this node's certificate: %w", err)
 	}
-	member, err = peerNamed(certificate.Leaf.Subject.CommonName)
+	member, err = PeerNamed(certificate.Leaf.Subject.CommonName)
 	return site, member, err
 }
 
-func peerNamed(name string) (lan.Peer, error) {
+func PeerNamed(name string) (lan.Peer, error) {
 	kind, number, _ := strings.Cut(name, "/")
 	index, err := strconv.Atoi(number)
 	peer := lan.Peer{Machine: kind == "machine", Index: index}

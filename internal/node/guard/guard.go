@@ -1,0 +1,165 @@
+// Package guard decides who is a member on a site's LAN, by the rule that holds between sites: a key is good if a
+// good key granted it, and no good key revoked it.
+//
+// A node that has joined shows a certificate of its own key, with the grants that lead to it from the root. One that init
+// wrote has a certificate of its site's issuer, which is all that an earlier program knows. It shows that wherever it can.
+package guard
+
+import (
+	"crypto/sha256"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"lodestar/internal/protocol/keys"
+	"lodestar/internal/protocol/signing"
+	"lodestar/internal/protocol/wire"
+)
+
+// Config is what a node trusts from its installation.
+type Config struct {
+	Fleet  signing.Key
+	Origin signing.Origin
+	// Issuer is nil on a node that has joined.
+	Issuer *x509.Certificate
+	// Pinned are the issuers that its ticket named, for the agents that init wrote.
+	Pinned []signing.Key
+	// Outlived are the revocations of certificates from before the site last changed its issuer.
+	Outlived []signing.Certificate
+}
+
+// Guard is safe for use by any goroutine.
+type Guard struct {
+	config Config
+	known  atomic.Pointer[knowledge]
+	// Met, if set, is given what each new peer shows, even one that is refused. Set it before the first connection.
+	Met func([]signing.Statement)
+}
+
+// knowledge never changes.
+type knowledge struct {
+	own    keys.Own
+	origin signing.Origin
+	rules  func() signing.Rules
+	roll   func() signing.Roll
+	// admitted has the hashes of the certificates that have passed, and shown the node's own by place.
+	admitted, shown sync.Map
+}
+
+// New starts from what the node has saved.
+func New(config Config, own keys.Own) *Guard {
+	g := &Guard{config: config}
+	g.Know(config.Origin, own)
+	return g
+}
+
+// Know replaces the node's keys and statements. The signatures are checked when they are next needed.
+func (g *Guard) Know(origin signing.Origin, own keys.Own) {
+	next := &knowledge{own: own, origin: origin}
+	next.rules = sync.OnceValue(func() signing.Rules { return signing.Read(g.config.Fleet, own.Statements) })
+	next.roll = sync.OnceValue(func() signing.Roll { return next.rules().Roll(origin, own.Statements) })
+	g.known.Store(next)
+}
+
+// Roll is the site's, as this node knows it.
+func (g *Guard) Roll() signing.Roll { return g.known.Load().roll() }
+
+// Chain is all that a machine needs to keep or to hear: what the root and signers have stated, and this node's grants.
+func (g *Guard) Chain() []signing.Statement { return g.known.Load().chain() }
+
+func (k *knowledge) chain() []signing.Statement {
+	var holders []signing.Key
+	if len(k.own.Keys) > 0 {
+		holders = append(holders, k.own.Keys[0].Public())
+	}
+	return signing.Union(k.rules().Statements, k.roll().Chain(holders...))
+}
+
+// Check refuses a connection unless its peer is a good member by what is known now. It may be asked again and again.
+func (g *Guard) Check(state tls.ConnectionState) error {
+	if len(state.PeerCertificates) == 0 {
+		return errors.New("the peer has no certificate")
+	}
+	known, leaf := g.known.Load(), state.PeerCertificates[0]
+	sum := sha256.Sum256(leaf.Raw)
+	if _, admitted := known.admitted.Load(sum); admitted {
+		return nil
+	}
+	var err error
+	if key, chain, granted := keys.Shown(leaf); granted {
+		err = g.checkGrant(known, key, leaf.Subject.CommonName, chain)
+	} else {
+		err = g.checkIssued(known, state.PeerCertificates)
+	}
+	if err == nil {
+		known.admitted.Store(sum, true)
+	}
+	return err
+}
+
+func (g *Guard) checkGrant(known *knowledge, key signing.Key, place string, encoded []byte) error {
+	shown, err := wire.Decode[[]signing.Statement](encoded)
+	if err != nil {
+		return fmt.Errorf("the grants of %q cannot be read: %w", place, err)
+	}
+	if g.Met != nil {
+		g.Met(shown)
+	}
+	// The peer leaves out what it likes, but cannot take away what this node has.
+	all := slices.Concat(known.chain(), shown)
+	entry, good := signing.Read(g.config.Fleet, all).Roll(known.origin, all).Good(key)
+	switch {
+	case !good:
+		return fmt.Errorf("the key %s of %q is revoked, waits for approval, or is of another site", key, place)
+	case !mayHold(entry.Grant, place):
+		return fmt.Errorf("%s is not granted the place %q", entry.Describe(), place)
+	}
+	return nil
+}
+
+// mayHold keeps a crew's ticket from making a controller, whatever place it names.
+func mayHold(grant signing.Grant, place string) bool {
+	peer, err := keys.PeerNamed(place)
+	switch grant.Kind {
+	case signing.Ticket, signing.CrewTicket:
+		return place == TicketHolder
+	case signing.Member:
+		return err == nil && grant.Holds(place)
+	case signing.Machine:
+		return err == nil && grant.Holds(place) && peer.Machine
+	case signing.Derived:
+	}
+	return false
+}
+
+func (g *Guard) checkIssued(known *knowledge, shown []*x509.Certificate) error {
+	issuer, place := g.config.Issuer, shown[0].Subject.CommonName
+	peer, err := keys.PeerNamed(place)
+	if err != nil {
+		return err
+	}
+	if issuer == nil {
+		// A controller has a granted key to show, and so only an agent needs another's word for its issuer.
+		if len(shown) < 2 || !peer.Machine || !slices.Contains(slices.Concat(g.config.Pinned, known.roll().Issuers()), keys.IssuerKey(shown[1])) {
+			return fmt.Errorf("no good member has named the issuer of %s", place)
+		}
+		issuer = shown[1]
+	}
+	if err := keys.CheckIssued(shown[0], issuer); err != nil {
+		return err
+	}
+	if g.isEnded(known, keys.IssuerKey(issuer), place) {
+		return fmt.Errorf("the certificate of %s is revoked", place)
+	}
+	return nil
+}
+
+// isEnded allows for a ground that still names the site's issuer as the node's grant does.
+func (g *Guard) isEnded(known *knowledge, issuer signing.Key, place string) bool {
+	asGranted := signing.Certificate{Issuer: known.own.Badge.Issuer, Place: place}
+	return known.roll().Ends(signing.Certificate{Issuer: issuer, Place: place}) || known.roll().Ends(asGranted) && !slices.Contains(g.config.Outlived, asGranted)
+}
