@@ -12,7 +12,7 @@ import (
 
 func (g *Ground) found(done func(error)) {
 	founding := ledger.Founding{Fleet: g.config.Fleet, AdminToken: g.config.AdminToken, Charter: g.config.Node.Charter()}
-	founding.Home = g.computers().Held()
+	founding.Home, founding.Layouts = g.computers().Held(), g.config.Layouts
 	g.propose(ledger.Command{Found: &founding}, func(_ uint64, err error) { done(err) })
 }
 

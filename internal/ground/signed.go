@@ -9,11 +9,13 @@ import (
 
 	"lodestar/api"
 	"lodestar/internal/content/digest"
+	"lodestar/internal/ground/amend"
 	"lodestar/internal/ground/ledger"
 	"lodestar/internal/ground/status"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/signing"
 	"lodestar/internal/protocol/spec"
+	"lodestar/internal/protocol/wire"
 )
 
 // The sites check signatures for themselves. The ground's check only saves a round trip.
@@ -151,6 +153,7 @@ func (g *Ground) Keys(caller api.Caller, site string, done func(api.Keys, error)
 		fleet := view.Ledger.Fleet()
 		rules := g.config.Keys.Rules(fleet.Charter.Ground().Statements)
 		keys := api.Keys{Signed: append([]spec.Class{}, rules.Policy.Signed...), Retired: []string{}, Revoked: []uint32{}, Suspended: fleet.Suspension.Holds()}
+		keys.Tickets, keys.Statements = amend.KeepsRolls(fleet.Charter.Ground()), wire.Encode(rules.Statements)
 		for i, signer := range slices.Concat([]signing.Signer{rules.Root}, rules.Signers, rules.Revoked) {
 			keys.Signers = append(keys.Signers, api.Signer{Name: signer.Name, Key: signer.Key, Fingerprint: signer.Fingerprint(), Revoked: i > len(rules.Signers)})
 		}

@@ -33,10 +33,10 @@ func (p *process) startBuilder(context.Context) error {
 
 // builderClient reaches the ground's builders, and nothing else.
 func (p *process) builderClient() *http.Client {
-	if p.tls == nil { // a restore opens the depot, and reaches nobody
+	secure, err := p.secrets.Identity.MutualTLS()
+	if err != nil { // only the ground has builders, and it has an issuer
 		return p.siteClient()
 	}
-	secure := p.tls.Clone()
 	secure.ServerName = keys.BuilderName
-	return p.client(secure)
+	return &http.Client{Transport: p.transport(secure)}
 }

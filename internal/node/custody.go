@@ -11,7 +11,6 @@ import (
 	"lodestar/internal/dtn/udp"
 	"lodestar/internal/node/config"
 	"lodestar/internal/platform/disk/blobs"
-	"lodestar/internal/protocol/keys"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 )
@@ -32,12 +31,11 @@ func (t watchedTrust) Adopt(charter message.Charter) {
 // startCustody starts the store-and-forward node on its links. settings holds
 // the role's own parts: its KV, and any LAN and Patches.
 func (p *process) startCustody(charter message.Charter, settings custody.Config) (*custody.Node, error) {
-	p.ring = keys.NewRing(p.secrets.Site, charter)
 	p.noteChecking()
 	book := &addressBook{loop: p.loop, self: p.secrets.Site.Node, radio: p.Radio, lookups: map[spec.Address]*lookup{}}
 	book.siblings = p.siblings()
 	book.adopt(charter)
-	p.onCharter = append(p.onCharter, book.adopt)
+	p.onCharter = append(p.onCharter, book.adopt, p.members.adopt)
 	if !p.Radio.IsZero() {
 		book.resolve(p.Radio)
 	}

@@ -30,13 +30,13 @@ type hostedAgent struct {
 
 // hostAgent prepares the agent, and returns the controller's Net with a session to it.
 func (p *process) hostAgent(ctx context.Context, site lan.Net) (*hostedAgent, lan.Net, error) {
-	m := &process{Node: p.AgentPart(), within: p, host: p.host, upgrader: p.upgrader, log: p.log, loop: p.loop, fail: p.fail}
-	m.secrets = config.Secrets{Identity: p.secrets.Machine, Owner: p.secrets.Owner, MetricsToken: p.secrets.MetricsToken}
+	m := &process{Node: p.AgentPart(), within: p, members: p.members, host: p.host, upgrader: p.upgrader, log: p.log, loop: p.loop, fail: p.fail}
+	m.secrets = config.Secrets{Identity: p.secrets.Machine, Joined: p.secrets.Joined, Owner: p.secrets.Owner, MetricsToken: p.secrets.MetricsToken}
 	m.secrets.Owner.Role, m.copies.id = config.Agent, p.copies.id
 	p.closeLater(closerFunc(m.close))
 	var err error
-	if m.tls, err = m.secrets.Identity.MutualTLS(); err != nil {
-		return nil, nil, exit.BadInput.Errorf("%s says `agent: true`, but init wrote no agent's keys beside it", p.Path())
+	if m.tls, err = lanTLS(m); err != nil {
+		return nil, nil, exit.BadInput.Errorf("%s says `agent: true`, but the keys beside it are not an agent's too", p.Path())
 	}
 	if err := m.lockData(); err != nil {
 		return nil, nil, err

@@ -34,6 +34,7 @@ type process struct {
 	config.Node
 	secrets config.Secrets
 	ring    *keys.Ring // nil on an agent
+	members *membership
 	// charters is for a controller's standbys.
 	charters charterBoard
 	tls      *tls.Config
@@ -88,10 +89,12 @@ func Run(ctx context.Context, node config.Node, host Host, logs io.Writer, asJSO
 		queue.flush(flushPatience)
 		os.Exit(1)
 	}
-	if p.secrets, err = node.Secrets(); err != nil {
+	credentials, err := node.Credentials()
+	if err != nil {
 		return err
 	}
-	if p.tls, err = p.secrets.Identity.MutualTLS(); err != nil {
+	p.secrets, p.members = credentials.Secrets, newMembership(node, p.loop, credentials)
+	if p.tls, err = lanTLS(p); err != nil {
 		return err
 	}
 	if err := p.setForeignDataAside(ctx); err != nil {

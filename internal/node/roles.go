@@ -36,6 +36,7 @@ import (
 	"lodestar/internal/platform/lan"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
+	"lodestar/internal/protocol/wire"
 	"lodestar/internal/runtime/upgrade"
 )
 
@@ -48,6 +49,7 @@ func (p *process) startRelay(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	p.ring = p.members.openRing(p.secrets.Site, installed.Charter)
 	const kvSpace = 4 << 20 // its ballast, its logs and its tables
 	node, err := p.startCustody(installed.Charter, custody.Config{KV: kv, KVSpace: kvSpace})
 	if err != nil {
@@ -80,6 +82,7 @@ func (p *process) openReplica(ctx context.Context) (installed config.CharterFile
 	if parts.KV, err = p.openKV(installed.Charter); err != nil {
 		return installed, parts, err
 	}
+	p.ring = p.members.openRing(p.secrets.Site, installed.Charter)
 	p.takeAddedStandby(installed.Charter, parts.KV)
 	parts.LAN, err = p.joinSite(ctx)
 	return installed, parts, err
@@ -127,6 +130,7 @@ func (p *process) startGround(ctx context.Context) error {
 		Open: depot.Files, Layers: read, Crates: depot.Source(), Uploaded: uploaders.Uploaded, Built: uploaders.Built, History: installed.History,
 		Seating: member, URL: operatorsURL, Identify: func(address spec.Address) (int, error) { return p.identify(ctx, address) },
 		Keys: p.ring, Fleet: installed.Fleet, AdminToken: p.secrets.AdminToken,
+		Layouts: installed.Layouts, Common: wire.Encode(config.Common{MetricsToken: p.secrets.MetricsToken, Clock: p.Clock}),
 		Version: Version(), CheckPeers: checkGround(ctx, p, group), MostEntries: release.EntriesWithin(footprint.Memory(), release.GroundBytesPerEntry),
 		Accounts: func() []api.Replica { return alerter.Accounts(ctx, peers.Client, peers.Locate()) },
 	})
@@ -251,6 +255,7 @@ func (p *process) startController(ctx context.Context) error {
 	routes.Handle("POST "+media.InboxPath, forReplicas(inbox))
 	routes.Handle(cratesPath+"/", crates)
 	routes.Handle("POST "+media.CratesPath, forReplicas(p.exportCrates(controller, crates)))
+	routes.Handle("POST "+crew.VacancyPath, crew.Vacancies(p.loop, controller, p.members.Roll))
 	routes.Handle(crew.Prefix, crew.Handler(p.loop, controller))
 	return p.serveContent(routes)
 }

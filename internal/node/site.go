@@ -38,7 +38,7 @@ func (p *process) openKV(charter message.Charter) (disk.KV, error) {
 
 // joinSite keeps sessions with the site's other members.
 func (p *process) joinSite(ctx context.Context) (_ lan.Net, err error) {
-	settings := tlsnet.Config{Self: p.Peer(), Dial: p.host.Dial, TLS: p.tls, Identify: keys.PeerOf}
+	settings := tlsnet.Config{Self: p.Peer(), Dial: p.host.Dial, TLS: p.tls, Identify: p.members.identify}
 	settings.OnCopy = func(peer lan.Peer, host string) {
 		if p.onCopy != nil {
 			p.onCopy(peer, host)
@@ -57,9 +57,26 @@ func (p *process) joinSite(ctx context.Context) (_ lan.Net, err error) {
 	}
 	if p.Role == config.Ground {
 		settings.Replicas, settings.Locate = make([]string, lan.GroundComputers), func(number int) string { return p.groundView().Addresses[number] }
-		settings.Listener, p.tunnels = tunnel.Share(settings.Listener, p.tls.ServerName)
+		settings.Listener, p.tunnels = tunnel.Share(settings.Listener, keys.MemberName)
 	}
-	return tlsnet.Start(ctx, p.loop, settings), nil
+	sessions := tlsnet.Start(ctx, p.loop, settings)
+	p.members.share(sessions)
+	return sessions, nil
+}
+
+// lanTLS is how a process shows itself to its site. A builder is no member, and only answers.
+func lanTLS(p *process) (*tls.Config, error) {
+	place, joined := p.Peer().String(), p.secrets.Joined
+	issued, _, err := p.secrets.Identity.Parse()
+	switch {
+	case p.Role == config.Builder:
+		return p.secrets.Identity.MutualTLS()
+	case err != nil:
+		return nil, err
+	case issued == nil && (joined == nil || !joined.Own.Badge.Holds(place)):
+		return nil, fmt.Errorf("this node has no key for %s", place)
+	}
+	return p.members.TLS(place, issued), nil
 }
 
 func (p *process) depotConfig() ondisk.Config {
@@ -69,13 +86,18 @@ func (p *process) depotConfig() ondisk.Config {
 	}
 }
 
-func (p *process) siteClient() *http.Client { return p.client(p.tls) }
+func (p *process) siteClient() *http.Client {
+	if p.members == nil { // a restore opens the depot, and reaches nobody
+		return &http.Client{Transport: p.transport(nil)}
+	}
+	return &http.Client{Transport: p.members.Transport(p.transport(p.tls))}
+}
 
-func (p *process) client(secure *tls.Config) *http.Client {
-	return &http.Client{Transport: &http.Transport{
+func (p *process) transport(secure *tls.Config) *http.Transport {
+	return &http.Transport{
 		DialContext: p.host.Dial, TLSClientConfig: secure, DisableCompression: true,
 		MaxIdleConnsPerHost: 4, IdleConnTimeout: 30 * time.Second, TLSHandshakeTimeout: 10 * time.Second,
-	}}
+	}
 }
 
 func (p *process) setVoters(seats known.Seats) { p.voters.Store(&seats) }
@@ -120,7 +142,7 @@ func (p *process) serveContent(depot http.Handler) error {
 	if p.Role == config.Controller {
 		routes.Handle("GET "+charterPath, forReplicas(&p.charters))
 	}
-	return p.serve(p.Listen.Plus(config.ContentPort), p.tls, routes)
+	return p.serve(p.Listen.Plus(config.ContentPort), p.tls, p.members.Handler(routes))
 }
 
 // serve answers HTTP until the node stops, under TLS unless secure is nil. A

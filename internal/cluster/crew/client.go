@@ -31,11 +31,15 @@ const (
 // Ask gives a command to whichever of the controllers leads. Each address is a
 // host and port.
 func Ask(ctx context.Context, controllers []string, secure *tls.Config, command Command) (Status, error) {
+	return askThrough(ctx, newClient(secure), controllers, command)
+}
+
+func newClient(secure *tls.Config) *http.Client {
 	transport := &http.Transport{
 		TLSClientConfig: secure, DisableKeepAlives: true,
 		DialContext: (&net.Dialer{Timeout: connectTimeout}).DialContext, TLSHandshakeTimeout: connectTimeout,
 	}
-	return askThrough(ctx, &http.Client{Transport: transport, Timeout: 2 * patience}, controllers, command)
+	return &http.Client{Transport: transport, Timeout: 2 * patience}
 }
 
 func askThrough(ctx context.Context, client *http.Client, controllers []string, command Command) (Status, error) {
@@ -103,26 +107,33 @@ func ask(ctx context.Context, client *http.Client, address string, command Comma
 	if err != nil {
 		return status, err
 	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+address+Prefix, bytes.NewReader(body))
-	if err != nil {
+	if body, err = post(ctx, client, "https://"+address+Prefix, body); err != nil {
 		return status, err
+	}
+	return status, json.Unmarshal(body, &status)
+}
+
+func post(ctx context.Context, client *http.Client, url string, body []byte) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
 	}
 	response, err := client.Do(request)
 	if err != nil {
-		return status, err
+		return nil, err
 	}
 	defer response.Body.Close()
 	if body, err = io.ReadAll(response.Body); err != nil {
-		return status, err
+		return nil, err
 	}
 	switch text := strings.TrimSpace(string(body)); {
 	case response.StatusCode == http.StatusOK:
-		return status, json.Unmarshal(body, &status)
+		return body, nil
 	case response.StatusCode == http.StatusServiceUnavailable:
-		return status, cluster.ErrNotLeader
+		return nil, cluster.ErrNotLeader
 	case response.StatusCode < http.StatusInternalServerError:
-		return status, refusal(text)
+		return nil, refusal(text)
 	default:
-		return status, errors.New(text)
+		return nil, errors.New(text)
 	}
 }

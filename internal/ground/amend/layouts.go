@@ -11,7 +11,7 @@ import (
 
 // compareLayouts takes up what tickets need of the fleet file. A request with none leaves them.
 func (d *Draft) compareLayouts(encoded []byte, sites rosters, facts Facts) error {
-	if len(encoded) == 0 || !keepsRolls(d.Charter.Ground()) {
+	if len(encoded) == 0 || !KeepsRolls(d.Charter.Ground()) {
 		return nil
 	}
 	layouts, err := wire.Decode[map[contact.Node]spec.Layout](encoded)

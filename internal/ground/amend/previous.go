@@ -23,5 +23,5 @@ func endorsed(input api.NewFleet, charter message.Charter, root Root) bool {
 	return !input.KeepKeys && (charter.Ground().Level < level.Fourth || root.EndorsesMembers(input.Members, input.Endorsement))
 }
 
-// keepsRolls is false of a site that may go back to 3.1, which knows only the keys that the root derives.
-func keepsRolls(site message.Member) bool { return site.Level >= level.Fourth }
+// KeepsRolls is false of a site that may go back to 3.1, which knows only the keys that the root derives.
+func KeepsRolls(site message.Member) bool { return site.Level >= level.Fourth }

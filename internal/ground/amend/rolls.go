@@ -57,7 +57,7 @@ func File(book *ledger.Ledger, root Root, statements []signing.Statement, now in
 	f.was = root.Rules(f.ground.Statements)
 	f.is = f.was.With(ofTheRoot...)
 	f.describeSigners(f.was, f.is)
-	if keepsRolls(f.ground) {
+	if KeepsRolls(f.ground) {
 		f.fileAll(fleet.Charter)
 	}
 	f.publishGround()
@@ -99,7 +99,7 @@ func (f *filer) file(site message.Member) {
 	if site.Role == message.Ground {
 		return
 	}
-	if keepsRolls(site) {
+	if KeepsRolls(site) {
 		entry.Statements = roll.Published(f.groundRoll)
 		f.groundIsRequired = f.groundIsRequired || len(entry.Statements) > 0
 	}
@@ -117,7 +117,7 @@ func (f *filer) publishGround() {
 		_, aboutKeys := s.Site()
 		return aboutKeys
 	})
-	if keepsRolls(f.ground) && (begun || f.groundIsRequired || len(f.groundRoll.Published(f.groundRoll)) > 0) {
+	if KeepsRolls(f.ground) && (begun || f.groundIsRequired || len(f.groundRoll.Published(f.groundRoll)) > 0) {
 		entry.Statements = signing.Union(entry.Statements, f.groundRoll.Statements(f.groundRoll))
 	}
 	if !sameStatements(entry.Statements, signing.Union(f.ground.Statements)) {
@@ -164,9 +164,9 @@ func (f *filer) describe(site string, before, after signing.Roll) {
 			f.change("%s: %s is pending", site, e.Describe())
 		}
 	}
-	for _, place := range after.EndedCertificates() {
-		if !slices.Contains(before.EndedCertificates(), place) {
-			f.change("%s: revoke the certificate that init wrote for %s", site, place)
+	for _, certificate := range after.EndedCertificates() {
+		if !before.Ends(certificate) {
+			f.change("%s: revoke the certificate that init wrote for %s", site, certificate.Place)
 		}
 	}
 	if after.Rotation > before.Rotation {

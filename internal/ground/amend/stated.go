@@ -54,13 +54,13 @@ func checkStatement(statement signing.Statement, rules signing.Rules, charter me
 		return api.Errorf(api.Forbidden, "the statement is about another fleet")
 	case site == nil:
 		return api.Errorf(api.NotFound, "no site of the fleet has node number %d", claim.Keys.Site)
-	case !keepsRolls(*site) || !keepsRolls(charter.Ground()):
-		return notRaised(*site)
+	case !KeepsRolls(*site) || !KeepsRolls(charter.Ground()):
+		return tooOld(*site)
 	}
 	return nil
 }
 
-func notRaised(site message.Member) error {
+func tooOld(site message.Member) error {
 	return api.Errorf(api.Conflict, "%s is at level %v, which has no tickets and cannot follow a change of keys; upgrade it, and run `lodestar levels raise %[1]s`", site.Name, site.Level)
 }
 
@@ -74,8 +74,8 @@ func checkReach(site message.Member, before, after signing.Roll, charter message
 	}
 	for _, other := range charter.Members {
 		// Any relay may come to carry a cluster's traffic.
-		if !keepsRolls(other) && (site.Role != message.Cluster || other.Role == message.Relay) {
-			return notRaised(other)
+		if !KeepsRolls(other) && (site.Role != message.Cluster || other.Role == message.Relay) {
+			return tooOld(other)
 		}
 	}
 	return nil

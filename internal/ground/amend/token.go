@@ -48,7 +48,7 @@ func (d *Draft) checkTokenAlone(sites rosters, facts Facts) error {
 	for _, is := range d.Charter.Members {
 		was := sites.known(is.Node)
 		switch {
-		case (was == nil || keys.AwaitsTicket(*was)) && (!keys.AwaitsTicket(is) || !keepsRolls(d.Charter.Ground())):
+		case (was == nil || keys.AwaitsTicket(*was)) && (!keys.AwaitsTicket(is) || !KeepsRolls(d.Charter.Ground())):
 			return api.Errorf(api.Forbidden, "%s is a new site, and a token alone cannot add its key; %s", is.Name, throughInit)
 		case was == nil:
 		case facts.Installed[is.Node] > is.Keys.Version:

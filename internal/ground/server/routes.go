@@ -31,7 +31,7 @@ type nothing struct{}
 // route registers an operation that runs on the loop.
 func route[In, Out any](s *Server, method, path, id, summary string, run func(api.Caller, In, func(Out, error))) {
 	operation := huma.Operation{OperationID: id, Method: method, Path: path, Summary: summary, MaxBodyBytes: maxBody, BodyReadTimeout: time.Minute}
-	if path == "/v1/contacts" || path == "/v1/fleet" {
+	if path == "/v1/contacts" || path == "/v1/fleet" || path == "/v1/keys" {
 		operation.MaxBodyBytes = maxPlanBody
 	}
 	huma.Register(s.api, operation, func(ctx context.Context, in *In) (*body[Out], error) {
@@ -243,7 +243,12 @@ func (s *Server) addFleet() {
 	}
 	route(s, http.MethodGet, "/v1/keys", "keys", "The signers, and what needs a signature",
 		func(caller api.Caller, in oneSite, done func(api.Keys, error)) { s.ground.Keys(caller, in.Site, done) })
-	write(s, http.MethodPost, "/v1/keys", "change-keys", "Grant a signer, or revoke a signer or a site", s.ground.ChangeKeys)
+	write(s, http.MethodPost, "/v1/keys", "change-keys", "Take up what the root or a signer has stated", s.ground.ChangeKeys)
+	write(s, http.MethodPost, "/v1/keys/sites", "site-keys", "Some sites' tickets and members, and what a new ticket needs",
+		func(caller api.Caller, query api.KeyQuery, done func([]api.SiteKeys, error)) {
+			ground.SiteKeys(s.ground, caller, query, done)
+		})
+	read(s, "/v1/keys/open", "open-keys", "The sites that lack a ticket, and the keys that are pending", func(view status.View, _ nothing) (api.OpenKeys, error) { return status.OpenKeys(view) })
 	write(s, http.MethodPost, "/v1/replicas/replace", "replace-replica", "Give a replica's place to another computer", s.ground.ReplaceReplica)
 	write(s, http.MethodPost, "/v1/replicas/standby", "set-standby", "Add, move or remove the ground's standby", s.ground.SetStandby)
 	route(s, http.MethodGet, "/v1/replica", "replica", "This replica's health, even without a majority",

@@ -32,6 +32,8 @@ type Secrets struct {
 	Introduction []byte `cbor:"22,keyasint,omitempty"`
 	// MetricsToken is the hash of the one that other computers must show.
 	MetricsToken digest.Sum `cbor:"960,keyasint,omitzero"`
+	// Joined takes the place of Identity on a node that has joined with a ticket.
+	Joined *Joined `cbor:"610,keyasint,omitempty"`
 	// Issued names what Identity was issued for.
 	Issued digest.Short `cbor:"240,keyasint,omitempty"`
 }
@@ -46,6 +48,8 @@ type CharterFile struct {
 	History []digest.Short `cbor:"40,keyasint,omitempty"`
 	// Combined is Installation.Combined, in init's output.
 	Combined map[contact.Node]int `cbor:"220,keyasint,omitempty"`
+	// Layouts go with Fleet.
+	Layouts map[contact.Node]spec.Layout `cbor:"610,keyasint,omitempty"`
 	// Endorsement is the root's signature on the charter's members, in init's output.
 	Endorsement []byte `cbor:"960,keyasint,omitempty"`
 }
@@ -105,10 +109,13 @@ func replaceChanged(path string, data []byte, mode os.FileMode) error {
 	return files.Replace(path, data, mode)
 }
 
-func (a pemFile[T]) write(dir string, value T) error {
+func (a pemFile[T]) block(value T) *pem.Block {
 	data := wire.Encode(value)
-	headers := map[string]string{"Format": pemFormat, "Checksum": checksum(data)}
-	return replaceChanged(filepath.Join(dir, a.name), pem.EncodeToMemory(&pem.Block{Type: a.label, Headers: headers, Bytes: data}), a.mode)
+	return &pem.Block{Type: a.label, Headers: map[string]string{"Format": pemFormat, "Checksum": checksum(data)}, Bytes: data}
+}
+
+func (a pemFile[T]) write(dir string, value T) error {
+	return replaceChanged(filepath.Join(dir, a.name), pem.EncodeToMemory(a.block(value)), a.mode)
 }
 
 func (a pemFile[T]) read(dir string) (value T, err error) {

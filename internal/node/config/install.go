@@ -198,7 +198,8 @@ func (in *Installation) Write(nodes []Node) error {
 		replaceChanged(filepath.Join(in.Dir, MetricsTokenFile), []byte(in.Authority.MetricsToken()+"\n"), 0o600),
 		in.WriteEnv(in.Dir),
 		charterFile.write(in.Dir, CharterFile{
-			Charter: in.Charter, Fleet: in.Fleet, History: in.History, Combined: in.Combined, Endorsement: in.Authority.EndorseMembers(wire.Encode(in.Charter.Members)),
+			Charter: in.Charter, Fleet: in.Fleet, Layouts: in.Fleet.Layouts(), History: in.History, Combined: in.Combined,
+			Endorsement: in.Authority.EndorseMembers(wire.Encode(in.Charter.Members)),
 		}),
 	)
 }
@@ -220,6 +221,7 @@ func (in *Installation) writeNode(node Node, site spec.Site, shares *share.Atlas
 		installed.History, installed.Charter.Retired = in.History, nil
 		secrets.AdminToken = digest.Of([]byte(in.Authority.AdminToken()))
 		hosts, installed.Fleet = []string{site.Addresses[node.Index].Host}, in.Fleet
+		installed.Layouts = in.Fleet.Layouts()
 		if err := node.writeTLS(site.TLS); err != nil {
 			return err
 		}

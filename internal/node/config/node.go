@@ -1,7 +1,7 @@
 // Package config reads a node's directory, and writes the directories of a
 // whole fleet.
 //
-// A node's directory holds node.yaml, which people may edit; keys and charter,
+// A node's directory holds node.yaml, which people may edit; keys, own and charter,
 // which they may not; and data, which the node owns.
 package config
 
@@ -82,9 +82,9 @@ type Node struct {
 // Epoch at the wall time Start, and runs Speed times as fast. The zero Clock is
 // the wall clock.
 type Clock struct {
-	Epoch time.Time `yaml:"epoch"`
-	Start time.Time `yaml:"start"`
-	Speed float64   `yaml:"speed"`
+	Epoch time.Time `yaml:"epoch" cbor:"1,keyasint"`
+	Start time.Time `yaml:"start" cbor:"2,keyasint"`
+	Speed float64   `yaml:"speed" cbor:"3,keyasint"`
 }
 
 // IsZero reports whether c is the wall clock.

@@ -33,8 +33,12 @@ func (g *Guard) TLS(place string, issued *tls.Certificate) *tls.Config {
 	config := &tls.Config{
 		MinVersion: tls.VersionTLS13, ServerName: grantedName, ClientAuth: tls.RequireAnyClientCert,
 		InsecureSkipVerify: true, VerifyConnection: g.Check, //nolint:gosec // Check takes the place of the usual verification.
-		GetCertificate:       func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) { return pick(hello.ServerName != grantedName) },
-		GetClientCertificate: func(asked *tls.CertificateRequestInfo) (*tls.Certificate, error) { return pick(len(asked.AcceptableCAs) > 0) },
+		GetCertificate: func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
+			return pick(hello.ServerName != grantedName)
+		},
+		GetClientCertificate: func(asked *tls.CertificateRequestInfo) (*tls.Certificate, error) {
+			return pick(len(asked.AcceptableCAs) > 0)
+		},
 	}
 	if issued == nil {
 		config.Certificates = []tls.Certificate{*g.known.Load().certificate(place)}

@@ -44,7 +44,7 @@ func newFleet(term *terminal) *cobra.Command {
 			return exit.BadInput.Wrap(err)
 		}
 		if info.IsDir() {
-			err = readFleetDir(args[0], &change)
+			err = readFleetDir(cmd.Context(), client, args[0], &change)
 		} else {
 			err = readFleetFile(cmd.Context(), client, args[0], &change)
 		}
@@ -60,7 +60,7 @@ func newFleet(term *terminal) *cobra.Command {
 	return command
 }
 
-func readFleetDir(dir string, change *api.NewFleet) error {
+func readFleetDir(ctx context.Context, client *api.Client, dir string, change *api.NewFleet) error {
 	installed, err := config.ReadCharter(dir)
 	if err != nil {
 		return err
@@ -69,7 +69,11 @@ func readFleetDir(dir string, change *api.NewFleet) error {
 	for _, fingerprint := range installed.History {
 		change.History = append(change.History, fingerprint.String())
 	}
-	return nil
+	keys, err := client.Keys(ctx, "")
+	if keys.Tickets && installed.Layouts != nil {
+		change.Layouts = wire.Encode(installed.Layouts)
+	}
+	return err
 }
 
 func readFleetFile(ctx context.Context, client *api.Client, path string, change *api.NewFleet) error {
@@ -92,5 +96,8 @@ func readFleetFile(ctx context.Context, client *api.Client, path string, change 
 		return api.Errorf(api.Forbidden, "the fleet has `signed: %v`, and only the root can make that %v; correct %s, or run `lodestar init` and apply its directory", keys.Signed, signed, path)
 	}
 	change.Fleet, change.Members, change.KeepKeys = fleet, wire.Encode(message.MembersOf(fleet)), true
+	if keys.Tickets {
+		change.Layouts = wire.Encode(fleet.Layouts())
+	}
 	return nil
 }

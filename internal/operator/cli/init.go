@@ -34,7 +34,7 @@ func newInitCommand(term *terminal) *cobra.Command {
 	}
 	cmd.Flags().StringVarP(&file, "file", "f", "fleet.yaml", "the fleet file")
 	cmd.Flags().StringVar(&out, "out", "", "the directory to write to")
-	cmd.Flags().StringArrayVar(&signers, "signer", nil, "an SSH public key that may sign builds and revoke sites; may be repeated")
+	cmd.Flags().StringArrayVar(&signers, "signer", nil, "an SSH public key that may sign builds, make tickets and revoke; may be repeated")
 	requireFlags(cmd, "out")
 	return cmd
 }

@@ -2,17 +2,16 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"io"
-	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"lodestar/api"
-	"lodestar/internal/dtn/contact"
-	"lodestar/internal/node/config"
-	"lodestar/internal/platform/exit"
+	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/signing"
 	"lodestar/internal/protocol/wire"
 )
@@ -20,96 +19,166 @@ import (
 func init() { register(newKeys) }
 
 func newKeys(term *terminal) *cobra.Command {
-	command := &cobra.Command{Use: "keys", Short: "List the signers, grant one, or revoke a signer or a site", GroupID: groupFleet, Args: cobra.NoArgs}
-	command.AddCommand(newGrant(term), newRevokeKey(term), newResumeKeys(term))
-	return operatorCommand(command, func(cmd *cobra.Command, client *api.Client, _ []string) error {
-		keys, err := client.Keys(cmd.Context(), "")
+	command := &cobra.Command{
+		Use: "keys [SITE]", Short: "List the signers, or a site's tickets and members; grant, rotate or revoke them", GroupID: groupFleet, Args: cobra.MaximumNArgs(1),
+		Example: `  lodestar keys
+  lodestar keys aurora`,
+	}
+	command.AddCommand(newGrant(term), newRotate(term), newRevokeKey(term), newApprove(term), newReplaceSigner(term), newResumeKeys(term))
+	return operatorCommand(command, func(cmd *cobra.Command, client *api.Client, args []string) error {
+		if len(args) == 0 {
+			return showSigners(cmd.Context(), term, client)
+		}
+		sites, err := client.SiteKeys(cmd.Context(), api.KeyQuery{Sites: args})
 		if err != nil {
 			return err
 		}
-		return term.print(keys, func(w io.Writer) {
-			out := newTable(w, "SIGNER", "KEY", "STATE")
-			for _, signer := range keys.Signers {
-				out.row(signer.Name, signer.Fingerprint, map[bool]string{false: "signs", true: "revoked"}[signer.Revoked])
-			}
-			out.end()
-			fmt.Fprintf(w, "\nMust be signed: %s\n", listed(keys.Signed))
-			if len(keys.Retired)+len(keys.Revoked) > 0 {
-				fmt.Fprintf(w, "Retired sites, which can be added again: %s\nNode numbers shut out for good: %s\n", plain(listed(keys.Retired)), listed(keys.Revoked))
-			}
-			if keys.Suspended {
-				fmt.Fprintln(w, "Secrets and signers are suspended, since a restore may have lost revocations; see `lodestar keys resume`.")
-			}
-		})
+		return term.print(sites[0], func(w io.Writer) { printSiteKeys(w, sites[0]) })
 	})
+}
+
+func showSigners(ctx context.Context, term *terminal, client *api.Client) (err error) {
+	var keys struct {
+		api.Keys
+		api.OpenKeys
+	}
+	if keys.Keys, err = client.Keys(ctx, ""); err != nil {
+		return err
+	}
+	if keys.Tickets {
+		if keys.OpenKeys, err = client.OpenKeys(ctx); err != nil {
+			return err
+		}
+	}
+	return term.print(keys, func(w io.Writer) {
+		out := newTable(w, "SIGNER", "KEY", "STATE")
+		for _, signer := range keys.Signers {
+			out.row(signer.Name, signer.Fingerprint, map[bool]string{false: "signs", true: "revoked"}[signer.Revoked])
+		}
+		out.end()
+		fmt.Fprintf(w, "\nMust be signed: %s\n", listed(keys.Signed))
+		if len(keys.Retired)+len(keys.Revoked) > 0 {
+			fmt.Fprintf(w, "Retired sites, which can be added again: %s\nNode numbers shut out for good: %s\n", plain(listed(keys.Retired)), listed(keys.Revoked))
+		}
+		if len(keys.Ticketless) > 0 {
+			fmt.Fprintf(w, "Waiting for a ticket: %s\n", plain(someOf(keys.Ticketless)))
+		}
+		for _, key := range keys.Pending {
+			fmt.Fprintf(w, "Waiting for `keys approve`: %s/%s, with the key %s\n", plain(key.Site), plain(key.Name), key.Key)
+		}
+		if keys.Suspended {
+			fmt.Fprintln(w, "Secrets and signers are suspended, since a restore may have lost revocations; see `lodestar keys resume`.")
+		}
+	})
+}
+
+func printSiteKeys(w io.Writer, site api.SiteKeys) {
+	when := func(at *time.Time) string {
+		if at == nil {
+			return ""
+		}
+		return stamp(*at)
+	}
+	out := newTable(w, "NAME", "KIND", "KEY", "FOLLOWS", "STATE", "SINCE", "LAST HEARD")
+	for _, key := range site.Keys {
+		out.row(key.Name, key.Kind, key.Key, key.Follows, key.State, when(key.Since), when(key.Heard))
+	}
+	out.end()
+	switch {
+	case site.InUse == "":
+		fmt.Fprintf(w, "\n%s has no good key. It gets one once it has a good ticket or member.\n", site.Site)
+	case site.Drawn:
+		fmt.Fprintf(w, "\n%s is to sign with %s, which the ground drew for it.\n", site.Site, site.InUse)
+	default:
+		fmt.Fprintf(w, "\n%s signs with %s, the key that it began with.\n", site.Site, site.InUse)
+	}
+	fmt.Fprintln(w, "Last heard:", cmp.Or(when(site.Heard), "never"))
 }
 
 func listed[T any](items []T) string {
 	return cmp.Or(strings.ReplaceAll(strings.Trim(fmt.Sprint(items), "[]"), " ", ", "), "none")
 }
 
-// keyChange is a command that has the ground take up one statement.
-func keyChange(term *terminal, command *cobra.Command, whose string, claim func(*cobra.Command, *api.Client, string) (signing.Claim, error)) *cobra.Command {
+// siteRoll is what the ground has of one site's keys, with the signatures checked here.
+type siteRoll struct {
+	api.SiteKeys
+	entry message.Member
+	roll  signing.Roll
+}
+
+func rulesOf(keys api.Keys) (signing.Rules, error) {
+	if !keys.Tickets {
+		return signing.Rules{}, api.Errorf(api.Conflict, "sites' keys can change once the ground is at level 4; see docs/upgrade.md")
+	}
+	statements, err := wire.Decode[[]signing.Statement](keys.Statements)
+	return signing.Read(signing.Signer{Key: keys.Signers[0].Key}.Plain(), statements), err
+}
+
+func readRolls(ctx context.Context, client *api.Client, query api.KeyQuery) (rules signing.Rules, sites []siteRoll, err error) {
+	keys, err := client.Keys(ctx, "")
+	if err != nil {
+		return rules, nil, err
+	}
+	if rules, err = rulesOf(keys); err != nil {
+		return rules, nil, err
+	}
+	answers, err := client.SiteKeys(ctx, query)
+	for _, answer := range answers {
+		entry, entryErr := wire.Decode[message.Member](answer.Entry)
+		statements, err := wire.Decode[[]signing.Statement](answer.Statements)
+		if err := cmp.Or(entryErr, err); err != nil {
+			return rules, nil, err
+		}
+		sites = append(sites, siteRoll{answer, entry, rules.Roll(entry.Origin(), statements)})
+	}
+	return rules, sites, err
+}
+
+// keyRequest has some statements take effect together.
+func keyRequest(statements []signing.Statement, dryRun bool) api.KeyChange {
+	change := api.KeyChange{Statement: wire.Encode(statements[0]), DryRun: dryRun}
+	for _, statement := range statements[1:] {
+		change.Further = append(change.Further, wire.Encode(statement))
+	}
+	return change
+}
+
+// keyDraft is what a command is about to sign, and what the signer should know of that.
+type keyDraft struct {
+	claims   []signing.Claim
+	warnings []string
+}
+
+// keyChange is a command that has the ground take up some statements.
+func keyChange(term *terminal, command *cobra.Command, whose string, draft func(context.Context, *api.Client, []string) (keyDraft, error)) *cobra.Command {
 	var key signingKey
-	var change api.KeyChange
+	var dryRun bool
 	key.bind(command, whose)
 	// Shows a change that cannot be undone. Off because the command is there to save; use it before a revocation.
 	// Its gain was not measured; see journal/signing.md.
-	command.Flags().BoolVar(&change.DryRun, "dry-run", false, "show what would change and save nothing")
+	command.Flags().BoolVar(&dryRun, "dry-run", false, "show what would change and save nothing")
 	return operatorCommand(command, func(cmd *cobra.Command, client *api.Client, args []string) error {
-		claimed, err := claim(cmd, client, args[0])
+		drafted, err := draft(cmd.Context(), client, args)
 		if err != nil {
 			return err
 		}
-		statement, err := key.sign(claimed)
+		signer, err := key.open()
 		if err != nil {
 			return err
 		}
-		change.Statement = wire.Encode(statement)
-		amendment, err := client.ChangeKeys(cmd.Context(), change)
+		defer signer.Close()
+		statements := make([]signing.Statement, len(drafted.claims))
+		for i, claim := range drafted.claims {
+			if statements[i], err = signing.Sign(signer.Signer, claim); err != nil {
+				return err
+			}
+		}
+		amendment, err := client.ChangeKeys(cmd.Context(), keyRequest(statements, dryRun))
 		if err != nil {
 			return err
 		}
+		amendment.Warnings = append(amendment.Warnings, drafted.warnings...)
 		return printAmendment(term, amendment)
-	})
-}
-
-func newGrant(term *terminal) *cobra.Command {
-	var name string
-	command := &cobra.Command{
-		Use: "grant FILE.pub --key authority.key", Short: "Let an SSH key sign builds and revoke sites", Args: cobra.ExactArgs(1),
-		Example: `  lodestar keys grant ops.pub --key fleet/authority.key`,
-	}
-	command.Flags().StringVar(&name, "name", "", "what to call the signer (default: the file's name)")
-	return keyChange(term, command, "the fleet's authority.key", func(_ *cobra.Command, _ *api.Client, path string) (signing.Claim, error) {
-		signer, err := config.ReadSigner(path)
-		signer.Name = cmp.Or(name, signer.Name)
-		return signing.Claim{Grant: &signer}, err
-	})
-}
-
-func newRevokeKey(term *terminal) *cobra.Command {
-	command := &cobra.Command{
-		Use: "revoke (SITE | SIGNER | FINGERPRINT) --key KEY", Short: "Shut a stolen site or signer out for good", Args: cobra.ExactArgs(1),
-		Example: `  lodestar keys revoke aurora --key ~/.ssh/ops
-  lodestar keys revoke ops --key fleet/authority.key`,
-	}
-	return keyChange(term, command, "for a site, any signer's key; for a signer, the fleet's authority.key", func(cmd *cobra.Command, client *api.Client, name string) (signing.Claim, error) {
-		keys, err := client.Keys(cmd.Context(), name)
-		if err != nil {
-			return signing.Claim{}, err
-		}
-		switch at := slices.IndexFunc(keys.Signers, func(s api.Signer) bool { return s.Name == name || s.Fingerprint == name }); {
-		case at > 0 && keys.Node != 0:
-			return signing.Claim{}, exit.BadInput.Errorf("%s is both a site and a signer; give %s for the signer, or revoke that signer first", name, keys.Signers[at].Fingerprint)
-		case at > 0:
-			return signing.Claim{Revoke: &signing.Signer{Name: keys.Signers[at].Name, Key: keys.Signers[at].Key}}, nil
-		case keys.Node != 0:
-			return signing.Claim{ShutOut: &signing.ShutOut{Fleet: keys.Signers[0].Fingerprint, Node: contact.Node(keys.Node)}}, nil
-		case at == 0:
-			return signing.Claim{}, exit.BadInput.Errorf("the root cannot be revoked; if authority.key is stolen, install a new fleet")
-		}
-		return signing.Claim{}, exit.BadInput.Errorf("no site or signer that you may revoke is called %q; `lodestar keys` lists those that are revoked already", name)
 	})
 }
 

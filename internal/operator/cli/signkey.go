@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"os"
 	"slices"
@@ -32,44 +33,59 @@ func (k signingKey) path() string {
 }
 
 func (k signingKey) sign(claim signing.Claim) (signing.Statement, error) {
+	signer, err := k.open()
+	if err != nil {
+		return signing.Statement{}, err
+	}
+	defer signer.Close()
+	return signing.Sign(signer.Signer, claim)
+}
+
+// openKey signs until it is closed.
+type openKey struct {
+	ssh.Signer
+	io.Closer
+}
+
+func (k signingKey) open() (openKey, error) {
 	if k.path() == "" {
-		return signing.Statement{}, exit.BadInput.Errorf("give --key, or set %s", config.SigningKeyVariable)
+		return openKey{}, exit.BadInput.Errorf("give --key, or set %s", config.SigningKeyVariable)
 	}
 	text, err := os.ReadFile(k.path())
 	if err != nil {
-		return signing.Statement{}, exit.BadInput.Errorf("the signing key: %w", err)
+		return openKey{}, exit.BadInput.Errorf("the signing key: %w", err)
 	}
 	if bytes.Contains(text, []byte("BEGIN LODESTAR")) {
 		authority, err := config.ReadAuthority(k.path())
-		return authority.State(claim), err
+		return openKey{authority.Signer(), io.NopCloser(nil)}, err
 	}
 	private, err := ssh.ParsePrivateKey(bytes.TrimPrefix(text, []byte("\ufeff")))
 	if err == nil {
-		return signing.Sign(private, claim)
+		return openKey{private, io.NopCloser(nil)}, nil
 	}
 	if locked, ok := errors.AsType[*ssh.PassphraseMissingError](err); ok && locked.PublicKey != nil {
-		return k.signByAgent(locked.PublicKey.Marshal(), claim)
+		return k.inAgent(locked.PublicKey.Marshal())
 	}
 	if public, err := config.ReadSigner(k.path()); err == nil {
-		return k.signByAgent(public.Key, claim)
+		return k.inAgent(public.Key)
 	}
-	return signing.Statement{}, exit.BadInput.Errorf("%s is neither an authority.key nor an SSH key that can be read here (%w); for a key in ssh-agent or in hardware, give its .pub file", k.path(), err)
+	return openKey{}, exit.BadInput.Errorf("%s is neither an authority.key nor an SSH key that can be read here (%w); for a key in ssh-agent or in hardware, give its .pub file", k.path(), err)
 }
 
-func (k signingKey) signByAgent(public []byte, claim signing.Claim) (signing.Statement, error) {
+func (k signingKey) inAgent(public []byte) (openKey, error) {
 	absent := fmt.Sprintf("%s cannot sign without ssh-agent; run ssh-add with its private key", k.path())
 	conn, err := net.Dial("unix", os.Getenv("SSH_AUTH_SOCK"))
 	if err != nil {
-		return signing.Statement{}, exit.BadInput.Errorf("%s (no agent answers at $SSH_AUTH_SOCK)", absent)
+		return openKey{}, exit.BadInput.Errorf("%s (no agent answers at $SSH_AUTH_SOCK)", absent)
 	}
-	defer conn.Close()
 	held, err := agent.NewClient(conn).Signers()
 	if err != nil {
-		return signing.Statement{}, fmt.Errorf("asking ssh-agent: %w", err)
+		return openKey{}, errors.Join(fmt.Errorf("asking ssh-agent: %w", err), conn.Close())
 	}
 	at := slices.IndexFunc(held, func(key ssh.Signer) bool { return bytes.Equal(key.PublicKey().Marshal(), public) })
 	if at < 0 {
-		return signing.Statement{}, exit.BadInput.Errorf("%s", absent)
+		_ = conn.Close() // nothing was asked of it
+		return openKey{}, exit.BadInput.Errorf("%s", absent)
 	}
-	return signing.Sign(held[at], claim)
+	return openKey{held[at], conn}, nil
 }

@@ -80,11 +80,7 @@ func runSite(cmd *cobra.Command, term *terminal, asked crew.Command) error {
 	if node.Role != config.Controller && node.Role != config.Agent {
 		return exit.BadInput.Errorf("%s is a %s's, and not of a cluster", node.Path(), node.Role)
 	}
-	secrets, err := node.Secrets()
-	if err != nil {
-		return err
-	}
-	secure, err := secrets.Identity.MutualTLS()
+	secure, err := node.LAN()
 	if err != nil {
 		return err
 	}

@@ -68,6 +68,9 @@ const (
 // Referrals carries commands to the ground's leader.
 const Referrals Channel = 15
 
+// Statements carries what a site's nodes know of its keys.
+const Statements Channel = 61
+
 // Handler hears one channel, on the node's loop.
 //
 // Between Up and Down, a peer's messages arrive once and in order. Those sent

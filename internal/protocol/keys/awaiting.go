@@ -7,6 +7,7 @@ import (
 	"filippo.io/edwards25519"
 
 	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/signing"
 )
 
 // NoKeys are what the charter has for a site that awaits its first ticket. The signing key is a point
@@ -21,3 +22,8 @@ var NoKeys = sync.OnceValue(func() message.PublicKeys {
 
 // AwaitsTicket reports whether a site has NoKeys.
 func AwaitsTicket(site message.Member) bool { return site.Keys.Signing == NoKeys().Signing }
+
+// SiteKeys are what the charter has for a site whose first ticket this is.
+func (t Ticket) SiteKeys() (message.PublicKeys, error) {
+	return TicketKeys(signing.Grant{Origin: t.Inbox.origin().Public()})
+}

@@ -39,7 +39,9 @@ func Shown(certificate *x509.Certificate) (_ signing.Key, grants []byte, granted
 }
 
 // IssuerKey names an issuer, whose certificate differs each time that init signs it.
-func IssuerKey(issuer *x509.Certificate) signing.Key { return sha256.Sum256(issuer.RawSubjectPublicKeyInfo) }
+func IssuerKey(issuer *x509.Certificate) signing.Key {
+	return sha256.Sum256(issuer.RawSubjectPublicKeyInfo)
+}
 
 // CheckIssued refuses a certificate that an issuer did not make for a member.
 func CheckIssued(certificate, issuer *x509.Certificate) error {

@@ -127,12 +127,12 @@ func (i Identity) MutualTLS() (*tls.Config, error) {
 	}, nil
 }
 
-// PeerOf names the other end of a connection made with MutualTLS.
+// PeerOf names the other end of a connection whose handshake admits only members.
 func PeerOf(state tls.ConnectionState) (lan.Peer, error) {
-	if len(state.VerifiedChains) == 0 {
-		return lan.Peer{}, errors.New("the peer has no verified certificate")
+	if len(state.PeerCertificates) == 0 {
+		return lan.Peer{}, errors.New("the peer has no certificate")
 	}
-	return PeerNamed(state.VerifiedChains[0][0].Subject.CommonName)
+	return PeerNamed(state.PeerCertificates[0].Subject.CommonName)
 }
 
 // Names gives the site and the member that an identity is for.
@@ -148,6 +148,7 @@ func (i Identity) Names() (site contact.Node, member lan.Peer, err error) {
 	return site, member, err
 }
 
+// PeerNamed reverses lan.Peer.String.
 func PeerNamed(name string) (lan.Peer, error) {
 	kind, number, _ := strings.Cut(name, "/")
 	index, err := strconv.Atoi(number)

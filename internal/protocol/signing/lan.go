@@ -3,6 +3,7 @@ package signing
 import (
 	"fmt"
 	"slices"
+	"strings"
 )
 
 // A node that init wrote also has a certificate, and an agent of those has nothing else. It
@@ -17,20 +18,17 @@ type Certificate struct {
 
 // Ends reports whether a good signer has revoked a certificate.
 func (r Roll) Ends(certificate Certificate) bool {
-	return slices.ContainsFunc(r.changes, func(c change) bool { return c.good && slices.Contains(c.Certificates, certificate) })
+	return slices.Contains(r.EndedCertificates(), certificate)
 }
 
-// EndedCertificates lists their places.
-func (r Roll) EndedCertificates() (places []string) {
+// EndedCertificates lists all of those.
+func (r Roll) EndedCertificates() (ended []Certificate) {
 	for _, c := range r.changes {
-		for _, certificate := range c.Certificates {
-			if c.good {
-				places = append(places, certificate.Place)
-			}
+		if c.good {
+			ended = append(ended, c.Certificates...)
 		}
 	}
-	slices.Sort(places)
-	return slices.Compact(places)
+	return ended
 }
 
 // Issuers lists those that the good members name.
@@ -52,6 +50,15 @@ func (r Roll) Chain(holders ...Key) (chain []Statement) {
 	}
 	return chain
 }
+
+// Place is the first of a badge's.
+func (b Badge) Place() string {
+	place, _, _ := strings.Cut(b.Places, " ")
+	return place
+}
+
+// Plain is the key itself, if it is of Ed25519.
+func (s Signer) Plain() Key { return s.plain() }
 
 // String is the kind's name for people.
 func (k Kind) String() string {

@@ -174,6 +174,16 @@ func (n *Net) Send(to lan.Peer, channel lan.Channel, message []byte) {
 	}
 }
 
+// Recheck ends each session whose peer Identify no longer accepts.
+func (n *Net) Recheck() {
+	sessions := slices.Collect(maps.Values(n.sessions))
+	go func() {
+		for _, s := range sessions {
+			s.recheck()
+		}
+	}()
+}
+
 // attach replaces any session with the same peer, which must have lost it.
 func (n *Net) attach(s *session) {
 	if old := n.sessions[s.peer]; old != nil {
@@ -181,6 +191,7 @@ func (n *Net) attach(s *session) {
 		n.detach(old)
 	}
 	n.sessions[s.peer] = s
+	go s.recheck() // it was not yet among those of any Recheck since its handshake
 	for _, channel := range slices.Sorted(maps.Keys(n.handlers)) {
 		n.tell(s, channel)
 	}

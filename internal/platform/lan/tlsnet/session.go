@@ -143,6 +143,12 @@ func (s *session) exchangeVersions(expected func(lan.Peer) bool) (err error) {
 	return nil
 }
 
+func (s *session) recheck() {
+	if _, err := s.net.config.Identify(s.conn.ConnectionState()); err != nil {
+		s.end(err)
+	}
+}
+
 // run returns when the session is over.
 func (s *session) run(ctx context.Context) {
 	l := s.net.loop

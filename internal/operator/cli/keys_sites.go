@@ -1,0 +1,225 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"lodestar/api"
+	"lodestar/internal/dtn/contact"
+	"lodestar/internal/platform/exit"
+	"lodestar/internal/protocol/keys"
+	"lodestar/internal/protocol/signing"
+)
+
+const signersKey = "a signer's key"
+
+// siteChange is what the commands that change sites' keys share.
+type siteChange struct{ oldPackages bool }
+
+func (c *siteChange) bind(command *cobra.Command) {
+	// Off because such a site, once every disk is wiped, can be brought back only by a visit; give it after
+	// a theft, or once the packages are new. Its gain was not measured; see journal/joining.md.
+	command.Flags().BoolVar(&c.oldPackages, "despite-old-packages", false, "go on although a package from before 4.0 may be installed, which can follow no change of keys")
+}
+
+// draft words one statement for each site.
+func (c *siteChange) draft(ctx context.Context, client *api.Client, query api.KeyQuery, word func(siteRoll) (signing.KeyChange, error)) (draft keyDraft, _ error) {
+	_, sites, err := readRolls(ctx, client, query)
+	if err != nil {
+		return draft, err
+	}
+	for _, site := range sites {
+		change, err := word(site)
+		if err != nil {
+			return draft, exit.BadInput.Errorf("%s: %s", site.Site, plain(err.Error()))
+		}
+		ends := change.Rotation > 0 || len(change.Revoke)+len(change.Members) > 0
+		if ends && !site.Drawn && len(site.Upgraded) > 0 && !c.oldPackages {
+			return draft, exit.Refused.Errorf("this ends the key that init wrote for %s, which is all that a package from before 4.0 knows. One may still be installed at %s, "+
+				"which then could not come back from the loss of all its data. Install a newer package there, or accept that, and give --despite-old-packages", site.Site, someOf(site.Upgraded))
+		}
+		for _, grant := range change.Grants {
+			if ends {
+				draft.warnings = append(draft.warnings, fmt.Sprintf("%s: %s, stays good; revoke it too if you do not know it", site.Site, grant.Describe()))
+			}
+		}
+		draft.claims = append(draft.claims, signing.Claim{Keys: &change})
+	}
+	return draft, nil
+}
+
+func newRotate(term *terminal) *cobra.Command {
+	var change siteChange
+	var query api.KeyQuery
+	command := &cobra.Command{
+		Use: "rotate (SITE... | -l KEY=VALUE) --key KEY", Short: "Give sites new keys, over the link",
+		Example: `  lodestar keys rotate aurora --key ~/.ssh/ops`,
+	}
+	change.bind(command)
+	bindSiteLabels(command, &query)
+	return keyChange(term, command, signersKey, func(ctx context.Context, client *api.Client, args []string) (keyDraft, error) {
+		query.Sites = args
+		return change.draft(ctx, client, query, func(site siteRoll) (signing.KeyChange, error) { return site.roll.Rotate(), nil })
+	})
+}
+
+// bindSiteLabels is for a command whose arguments are sites, for which labels may stand.
+func bindSiteLabels(command *cobra.Command, query *api.KeyQuery) {
+	command.Flags().VarP((*labels)(&query.Labels), "selector", "l", "the clusters with all these labels")
+	command.Args = func(_ *cobra.Command, args []string) error {
+		if len(args)+len(query.Labels) == 0 {
+			return exit.BadInput.Errorf("name a site, or give -l")
+		}
+		return nil
+	}
+}
+
+// bySite splits arguments of the form SITE/NAME.
+func bySite(args []string) (api.KeyQuery, map[string][]string, error) {
+	named := map[string][]string{}
+	for _, arg := range args {
+		site, name, _ := strings.Cut(arg, "/")
+		if name == "" {
+			return api.KeyQuery{}, nil, exit.BadInput.Errorf("%q is not SITE/NAME or SITE/KEY; `lodestar keys SITE` lists those", arg)
+		}
+		named[site] = append(named[site], name)
+	}
+	return api.KeyQuery{Sites: slices.Sorted(maps.Keys(named))}, named, nil
+}
+
+// findHolder gives the entries of the one ticket or node that has a name or a key, among some. It may find none.
+func findHolder(roll signing.Roll, name string, among func(signing.Entry) bool) (found []signing.Entry, _ error) {
+	for _, e := range roll.Entries {
+		if !among(e) || e.Name != name && e.Key.String() != name {
+			continue
+		}
+		if len(found) > 0 && found[0].Holder() != e.Holder() {
+			return nil, fmt.Errorf("two are called %s; give the key in place of the name, %s or %s", name, found[0].Key, e.Key)
+		}
+		found = append(found, e)
+	}
+	return found, nil
+}
+
+func newApprove(term *terminal) *cobra.Command {
+	command := &cobra.Command{
+		Use: "approve SITE/KEY... --key KEY", Short: "Grant keys that are pending", Args: cobra.MinimumNArgs(1),
+		Example: `  lodestar keys approve aurora/controller/1 --key ~/.ssh/ops`,
+	}
+	return keyChange(term, command, signersKey, func(ctx context.Context, client *api.Client, args []string) (keyDraft, error) {
+		query, named, err := bySite(args)
+		if err != nil {
+			return keyDraft{}, err
+		}
+		return new(siteChange).draft(ctx, client, query, func(site siteRoll) (signing.KeyChange, error) {
+			var pending []signing.Key
+			for _, name := range named[site.Site] {
+				found, err := findHolder(site.roll, name, func(e signing.Entry) bool { return !e.Good && !e.Revoked })
+				if err != nil {
+					return signing.KeyChange{}, err
+				} else if len(found) == 0 {
+					return signing.KeyChange{}, fmt.Errorf("no pending key is called %q", name)
+				}
+				pending = append(pending, found[0].Key)
+			}
+			return site.roll.Approve(pending...)
+		})
+	})
+}
+
+func newRevokeKey(term *terminal) *cobra.Command {
+	var change siteChange
+	var chosen renewal
+	var superseded, derived bool
+	command := &cobra.Command{
+		Use: "revoke (SITE/NAME... | SITE | SIGNER) --key KEY", Short: "Shut out a stolen node, ticket, site or signer, for good", Args: cobra.MinimumNArgs(1),
+		Example: `  lodestar keys revoke aurora/controller/1 --key ~/.ssh/ops
+  lodestar keys revoke aurora --superseded --key ~/.ssh/ops
+  lodestar keys revoke ops --key fleet/authority.key --renew all`,
+	}
+	change.bind(command)
+	chosen.bind(command)
+	command.Flags().BoolVar(&superseded, "superseded", false, "revoke only the keys that the sites' members have replaced")
+	command.Flags().BoolVar(&derived, "derived", false, "revoke only the key that init wrote for the sites")
+	command.MarkFlagsMutuallyExclusive("superseded", "derived", "renew")
+	return keyChange(term, command, "a signer's key, or to revoke a signer, "+rootsKey, func(ctx context.Context, client *api.Client, args []string) (keyDraft, error) {
+		switch {
+		case superseded:
+			return change.draft(ctx, client, api.KeyQuery{Sites: args}, func(site siteRoll) (signing.KeyChange, error) { return site.roll.RevokeSuperseded() })
+		case derived:
+			return change.draft(ctx, client, api.KeyQuery{Sites: args}, revokeDerived)
+		case len(args) == 1 && (!strings.Contains(args[0], "/") || strings.HasPrefix(args[0], "SHA256:")):
+			return revokeWhole(ctx, client, args[0], chosen)
+		}
+		query, named, err := bySite(args)
+		if err != nil {
+			return keyDraft{}, err
+		}
+		return change.draft(ctx, client, query, func(site siteRoll) (signing.KeyChange, error) { return revokeNamed(site.roll, named[site.Site]) })
+	})
+}
+
+func revokeDerived(site siteRoll) (signing.KeyChange, error) {
+	if !site.roll.Derived {
+		return signing.KeyChange{}, fmt.Errorf("it was added by ticket, and has no derived key")
+	}
+	return site.roll.Revoke(site.roll.Key)
+}
+
+// revokeNamed also ends the certificates that init wrote for those nodes. An agent of init's has nothing else.
+func revokeNamed(roll signing.Roll, names []string) (signing.KeyChange, error) {
+	var holders, issuers []signing.Key
+	var places []string
+	for _, e := range roll.Entries {
+		if e.Issuer != (signing.Key{}) && !slices.Contains(issuers, e.Issuer) {
+			issuers = append(issuers, e.Issuer)
+		}
+	}
+	for _, name := range names {
+		found, err := findHolder(roll, name, func(e signing.Entry) bool { return !e.Revoked })
+		peer, noPlace := keys.PeerNamed(name)
+		switch {
+		case err != nil:
+			return signing.KeyChange{}, err
+		case len(found) > 0:
+			holders = append(holders, found[0].Holder())
+			if found[0].Issuer != (signing.Key{}) {
+				places = append(places, strings.Fields(found[0].Places)...)
+			}
+		case noPlace == nil && peer.Machine && len(issuers) > 0:
+			places = append(places, name)
+		default:
+			return signing.KeyChange{}, fmt.Errorf("the ground has heard of no ticket or node called %q that is not revoked yet; `lodestar keys SITE` lists them", name)
+		}
+	}
+	change, err := roll.Revoke(holders...)
+	for _, place := range places {
+		for _, issuer := range issuers {
+			change.Certificates = append(change.Certificates, signing.Certificate{Issuer: issuer, Place: place})
+		}
+	}
+	return change, err
+}
+
+// revokeWhole is for a site or a signer.
+func revokeWhole(ctx context.Context, client *api.Client, name string, chosen renewal) (keyDraft, error) {
+	keys, err := client.Keys(ctx, name)
+	if err != nil {
+		return keyDraft{}, err
+	}
+	switch at := findSigner(keys, name); {
+	case at > 0 && keys.Node != 0:
+		return keyDraft{}, exit.BadInput.Errorf("%s is both a site and a signer; give %s for the signer, or revoke that signer first", name, keys.Signers[at].Fingerprint)
+	case at > 0:
+		return chosen.revoke(ctx, client, keys, keys.Signers[at])
+	case keys.Node != 0:
+		return keyDraft{claims: []signing.Claim{{ShutOut: &signing.ShutOut{Fleet: keys.Signers[0].Fingerprint, Node: contact.Node(keys.Node)}}}}, nil
+	default:
+		return keyDraft{}, noSigner(at, name)
+	}
+}
