@@ -53,12 +53,12 @@ func (p *process) startCustody(charter message.Charter, settings custody.Config)
 		p.onCharter = append(p.onCharter, p.charters.post)
 	}
 	settings.Self, settings.Charter, settings.Trust, settings.Loop = p.secrets.Site.Node, charter, watchedTrust{p.ring, p}, p.loop
-	settings.Links = links
+	settings.Links, settings.Ring = links, p.ring
 	node := custody.New(settings)
 	p.probes = append(p.probes, func(r *reading) {
 		r.addLinks(node, links, p.secrets.Site.Node, p.loop.Elapsed())
-		if self, _ := node.Charter().Member(p.secrets.Site.Node); self.Keys.Version >= p.ring.Versions() {
-			r.backlog = fmt.Sprintf("this node lacks version %d of its site's key", self.Keys.Version)
+		if held, needed := p.ring.Versions(); held <= needed {
+			r.backlog = fmt.Sprintf("this node lacks version %d of its site's key", needed)
 		}
 	})
 	return node, nil
@@ -94,13 +94,13 @@ func (p *process) openLinks(charter message.Charter, book *addressBook, parts cu
 			Conn: conn, Addresses: book.addresses, Siblings: book.siblingAddresses, Keys: p.ring.LinkKey,
 			Direct: book.direct, Dials: book.dials,
 			Tunnels:       tunnel.New(tunnel.Config{Listener: p.tunnels, Certificates: p.tls.Certificates, Dial: p.host.Dial}),
-			Introductions: link.Introductions{Own: p.secrets.Introduction, Meet: p.ring.Meet},
+			Introductions: link.Introductions{Own: p.secrets.Introduction, Meet: p.ring.Meet, Hellos: p.ring},
 		})
 	p.closeLater(links)
 	if len(p.Gateways) == 0 {
 		return links, nil
 	}
-	settings := gateway.Config{Self: p.secrets.Site.Node, Plan: plan, Keys: p.ring.LinkKey, Network: p.host, LAN: parts.LAN}
+	settings := gateway.Config{Self: p.secrets.Site.Node, Plan: plan, Keys: p.ring.LinkKey, Hellos: p.ring, Network: p.host, LAN: parts.LAN}
 	for _, g := range p.Gateways {
 		settings.Gateways = append(settings.Gateways,
 			gateway.Gateway{Simple: g.Protocol == spec.STCP, Connect: string(g.Connect), Listen: string(g.Listen), Peers: g.Peers})

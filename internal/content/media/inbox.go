@@ -34,15 +34,16 @@ const (
 var ErrWrongSite = errors.New("the media file is for another site")
 
 // For accepts, and decrypts, the files that a site's own ground made for it.
-func For(site keys.Private, installed message.Charter) func(*Reader) error {
+func For(site keys.Private, own keys.Own, installed message.Charter) func(*Reader) error {
 	return func(file *Reader) error {
 		if file.To != site.Node {
 			return fmt.Errorf("%w: %s", ErrWrongSite, file.Site)
 		}
-		if len(file.Notices) > 0 && !believed(file.Notices, keys.NewRing(site, installed)) {
+		ring := keys.OpenRing(site, installed, keys.Keeping{Own: own})
+		if len(file.Notices) > 0 && !believed(file.Notices, ring) {
 			return fmt.Errorf("%w: it is for %s of another fleet, or was signed with a key that has since been replaced; export it again", ErrWrongSite, file.Site)
 		}
-		return file.Decrypt(site.Unseal)
+		return file.Decrypt(ring.Unseal)
 	}
 }
 
@@ -170,10 +171,18 @@ func (in Inbox) unload(ctx context.Context, path string) (arrival, error) {
 	}
 	defer file.Close()
 	reader, err := NewReader(file)
-	if err == nil {
-		err = reader.Decrypt(in.Unseal)
-	}
 	if err != nil {
+		return arrival{}, err
+	}
+	// The members come first, since they may bring the key that the rest is sealed to.
+	members := slices.DeleteFunc(slices.Clone(reader.Notices), func(signed []byte) bool {
+		notice, _ := message.ParseNotice(signed) // an unreadable one is refused with the rest
+		return notice.Slot.Kind != message.KindMembers
+	})
+	if len(members) > 0 {
+		_ = in.Inject(ctx, members) // they are given again with the rest, which tells of any failure
+	}
+	if err := reader.Decrypt(in.Unseal); err != nil {
 		return arrival{}, err
 	}
 	letGo, err := in.Depot.Unload(reader)

@@ -139,6 +139,7 @@ func (n *Node) recharter(next chartered) {
 	n.reviewWithin(piecesGap)
 	n.returnRevocations()
 	n.checkRevocations()
+	n.Keys.reviewSoon()
 	n.onCharter()
 }
 

@@ -32,7 +32,9 @@ type Config struct {
 	// Charter is the one from installation, whole or a share. A newer stored one replaces it.
 	Charter message.Charter
 	Trust   message.Trust
-	Loop    loop.Loop
+	// Ring is Trust's. Without it the node takes no part in changes of keys.
+	Ring Ring
+	Loop loop.Loop
 	// KV may be shared; the node uses the keys that start with "custody/".
 	KV disk.KV
 	// KVSpace is the disk that a relay's KV takes however little it holds.
@@ -71,6 +73,9 @@ type Arrived struct {
 
 // Node is one replica's, or a relay's, store-and-forward node.
 type Node struct {
+	// Keys passes statements on.
+	Keys *Keys
+
 	config Config
 	loop   loop.Loop
 	links  link.Links
@@ -143,6 +148,7 @@ func New(config Config) *Node {
 		Loop: n.loop, Links: n.links, KV: config.KV, Fleet: n.fleet, Flood: n.flood, Checker: flood.NewChecker(n.flood),
 		Changed: n.changed, Routed: func() { n.postInventory(true) },
 	}
+	n.Keys = newKeys(n)
 	n.loadRevocations()
 	n.loadCharter()
 	if n.fleet.Self == n.fleet.Ground {
@@ -184,6 +190,7 @@ func (n *Node) Activate(epoch, term uint64) {
 	n.postShares()
 	n.postInventory(false)
 	n.returnRevocations()
+	n.Keys.reviewSoon()
 	n.siblings.askForOffers()
 	n.loop.Post(n.flood.DeliverAll)
 	n.loop.Post(n.reviewWays)

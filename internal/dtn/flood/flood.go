@@ -181,7 +181,7 @@ func (f *Flood) actOn(held *Notice) {
 		f.config.Act(held)
 		f.actOnEarlyShipments()
 	case slot.From == f.fleet.Self.Node:
-	case slot.To == f.fleet.Self.Node && (slot.Kind.HasEdition() || slot.Kind == message.KindPlanWanted):
+	case slot.To == f.fleet.Self.Node && (slot.Kind.HasEdition() || slot.Kind == message.KindPlanWanted || slot.Kind == message.KindKeysReceipt):
 		held.handled = true
 		f.config.Act(held)
 		f.actOnEarlyShipments()

@@ -220,13 +220,12 @@ func (f *Flood) take(held *Notice, via *fleet.Site, verified bool) (_ *Notice, e
 	return held, nil
 }
 
-// dropRetired forgets a notice for another site that would outrank a verified one, if its key
-// has been replaced since. The addressee refuses it, and its sender cannot verify it and so
-// never moves past its stamp: it would block the slot for good.
+// dropRetired forgets a notice that would outrank a verified one, if its key has been replaced since.
+// Its sender cannot verify it and so never moves past its stamp: it would block the slot for good.
 func (f *Flood) dropRetired(fresh *Notice) {
 	slot, r := fresh.Slot, f.route(fresh.Slot)
 	known := r.slots[slot]
-	if known == nil || f.fleet.Self.Role != message.Relay || slot.Kind == message.KindCharter || slot.To == f.fleet.Self.Node || f.isNews(fresh, false) {
+	if known == nil || slot.Kind == message.KindCharter || slot.To == f.fleet.Self.Node && slot.Kind.HasEdition() || f.isNews(fresh, false) {
 		return
 	}
 	if _, err := message.Verify(known.Signed, f.config.Trust); err != nil {
@@ -244,7 +243,7 @@ func (f *Flood) checkAddress(slot message.Slot) error {
 	switch {
 	case !known:
 		return fmt.Errorf("the notice is from node %d, which is not in the fleet", slot.From)
-	case slot.Kind.FromGround() != (from.Node == f.fleet.Ground.Node), from.Role == message.Relay && slot.Kind != message.KindInventory && slot.Kind != message.KindPlanCopy,
+	case slot.Kind.FromGround() != (from.Node == f.fleet.Ground.Node), from.Role == message.Relay && !onePerSite(slot.Kind),
 		slot.Kind == message.KindPart, f.surplus(slot),
 		(slot.Kind == message.KindCharter) != (slot.To == message.Everyone):
 		return fmt.Errorf("%s may not send this notice of kind %d", from.Name, slot.Kind)
@@ -256,10 +255,15 @@ func (f *Flood) checkAddress(slot message.Slot) error {
 	return nil
 }
 
-// surplus reports whether a slot is an inventory's, or a copy's, beyond the one that each site has.
+// surplus reports whether a slot is beyond the one that each site has for such a kind.
 // A relay could otherwise fill every node with them.
 func (f *Flood) surplus(slot message.Slot) bool {
-	return (slot.Kind == message.KindInventory || slot.Kind == message.KindPlanCopy) && (slot.To != f.fleet.Ground.Node || slot.Key != "")
+	return onePerSite(slot.Kind) && (slot.To != f.fleet.Ground.Node || slot.Key != "")
+}
+
+// onePerSite reports whether a kind is of those that a relay sends too.
+func onePerSite(kind message.Kind) bool {
+	return kind == message.KindInventory || kind == message.KindPlanCopy || kind == message.KindKeys
 }
 
 // sender finds a notice's. A cluster keeps no Site for the other clusters, and hears only of their successes.

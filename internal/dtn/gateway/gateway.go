@@ -35,9 +35,11 @@ type Network interface {
 
 // Config is a node's gateways.
 type Config struct {
-	Self     contact.Node
-	Plan     *contact.Plan
-	Keys     link.Keys
+	Self contact.Node
+	Plan *contact.Plan
+	Keys link.Keys
+	// Hellos, unless nil, follow changes of keys.
+	Hellos   link.Hellos
 	Gateways []Gateway
 	Network  Network
 	// LAN is nil at a site of one node.

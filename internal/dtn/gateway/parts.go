@@ -14,6 +14,8 @@ import (
 const (
 	partMark = 1
 	listMark = 2
+	// helloMark begins a hello, which needs no key.
+	helloMark = 3
 
 	// maxWhole leaves room for the wrapping in the 270 kB that a gateway must carry.
 	maxWhole = 269_000

@@ -23,7 +23,7 @@ const (
 	complaintEvery        = time.Minute
 )
 
-// lineDepth is how many bundles wait for a connection, in each direction.
+// lineDepth is how many bundles wait for a connection, in each direction. A hello may be one more.
 const lineDepth = 4
 
 // trunk is the connections to one gateway. Its fields belong to the loop.
@@ -195,7 +195,7 @@ func (t *trunk) serve(ctx context.Context, conn net.Conn, dialled bool, heard fu
 	defer context.AfterFunc(ctx, func() { session.Close() })()
 
 	// Anyone can connect, so bundles go out that way only if there is no other.
-	l := &line{outbox: make(chan handover, lineDepth), newest: map[contact.Node]uint64{}, asked: map[contact.Node]time.Duration{}}
+	l := &line{outbox: make(chan handover, lineDepth+1), newest: map[contact.Node]uint64{}, asked: map[contact.Node]time.Duration{}}
 	if from, ok := conn.RemoteAddr().(*net.TCPAddr); ok {
 		l.host = from.IP.String()
 	}

@@ -30,6 +30,10 @@ type Codec struct {
 	latest  map[source]leftOut
 	sharing sync.Mutex
 	introducer
+	greeter *Greeter
+	// garbled is the last source whose datagram did not open, and which has not been answered.
+	garbled source
+	pieces  helloPieces
 
 	run    Run
 	nonce  nonce
@@ -57,6 +61,7 @@ func (full leftOut) sequenceOf(low uint64) uint64 {
 
 type pairKeys struct {
 	checked time.Duration
+	edition uint64
 	out, in cipher.AEAD
 }
 
@@ -74,7 +79,8 @@ func NewCodec(self contact.Node, keys Keys, elapsed func() time.Duration) *Codec
 
 func (c *Codec) pair(peer contact.Node) *pairKeys {
 	now, known := c.elapsed(), c.pairs[peer]
-	if known != nil && now-known.checked < keyRefresh {
+	edition := c.greeter.Edition()
+	if known != nil && now-known.checked < keyRefresh && known.edition == edition {
 		return known
 	}
 	secret, ok := c.keys(peer)
@@ -82,7 +88,7 @@ func (c *Codec) pair(peer contact.Node) *pairKeys {
 		delete(c.pairs, peer)
 		return nil
 	}
-	known = &pairKeys{checked: now, out: directionCipher(secret, c.self), in: directionCipher(secret, peer)}
+	known = &pairKeys{checked: now, edition: edition, out: directionCipher(secret, c.self), in: directionCipher(secret, peer)}
 	c.pairs[peer] = known
 	return known
 }
@@ -115,11 +121,16 @@ func (c *Codec) open(datagram []byte, early Opened) (run *Run, brief bool, err e
 	if in.Failed() || route.To != c.self || route.From == c.self || run.sequence >= maxSequence {
 		return nil, brief, ErrForeign
 	}
+	if !brief && run.incarnation == 0 && run.sequence == helloMark {
+		c.takeHello(source{run.From, run.Bearer}, in.Rest())
+		return nil, brief, ErrForeign
+	}
 	keys := c.pair(route.From)
 	if keys == nil {
 		if !brief && run.incarnation == 0 {
 			c.meet(route.From, in.Rest())
 		}
+		c.garbled = source{run.From, run.Bearer}
 		return nil, brief, ErrForeign
 	}
 	if version != datagramVersion && version != bearerVersion {
@@ -131,6 +142,9 @@ func (c *Codec) open(datagram []byte, early Opened) (run *Run, brief bool, err e
 	}
 	header := datagram[:len(datagram)-in.Len()]
 	opened, err := keys.in.Open(slices.Grow(c.opened, in.Len()), c.nonce.of(run.incarnation, run.sequence), in.Rest(), header)
+	if err != nil && !brief && run.incarnation != 0 {
+		c.garbled = source{run.From, run.Bearer}
+	}
 	if err != nil || !read(opened[len(c.opened):]) {
 		return nil, brief, ErrForeign
 	}

@@ -74,6 +74,7 @@ func (c *Codec) Hear(l *Layer, datagrams [][]byte, early []Opened, how Arrival) 
 }
 
 func (c *Codec) remember(full *Run) {
+	c.greeter.Heard(full.From)
 	if keys := c.pairs[full.From]; keys != nil {
 		c.sharing.Lock()
 		defer c.sharing.Unlock()

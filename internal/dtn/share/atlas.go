@@ -13,6 +13,7 @@ import (
 	"lodestar/internal/content/digest"
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/signing"
 	"lodestar/internal/protocol/wire"
 )
 
@@ -79,7 +80,7 @@ func (f form) of(m message.Member) message.Member {
 		m.Machines = 0
 	}
 	if f == far {
-		m.Bearers = nil
+		m.Bearers, m.Statements = nil, signing.Drawn(m.Statements)
 	}
 	return m
 }

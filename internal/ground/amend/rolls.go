@@ -66,7 +66,7 @@ func File(book *ledger.Ledger, root Root, statements []signing.Statement, now in
 
 func (f *filer) fileAll(charter message.Charter) {
 	f.file(f.ground)
-	if len(f.is.Statements) != len(f.was.Statements) || !slices.Equal(f.before[f.ground.Node].Entries, f.groundRoll.Entries) {
+	if len(f.is.Statements) != len(f.was.Statements) || !slices.EqualFunc(f.before[f.ground.Node].Entries, f.groundRoll.Entries, signing.Entry.Is) {
 		for roll := range ledger.Rolls(f.book) {
 			f.news[roll.Node] = slices.Clip(f.news[roll.Node])
 		}

@@ -117,6 +117,14 @@ func Union(lists ...[]Statement) []Statement {
 	return slices.CompactFunc(all, func(a, b Statement) bool { return a.compare(b) == 0 })
 }
 
+// Without lists the statements that others, which Union has put in order, lack.
+func Without(statements, others []Statement) []Statement {
+	return slices.DeleteFunc(slices.Clone(statements), func(s Statement) bool {
+		_, has := slices.BinarySearchFunc(others, s, Statement.compare)
+		return has
+	})
+}
+
 // IsBy reports whether a statement bears a signer's key. It checks no signature.
 func (s Statement) IsBy(signer Signer) bool {
 	signature, err := sshsig.ParseSignature(s.Signature)
