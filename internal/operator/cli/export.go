@@ -96,11 +96,11 @@ func exportReports(ctx context.Context, nodePath, site, path string) (media.Cont
 	if site != spec.GroundName {
 		return media.Contents{}, exit.BadInput.Errorf("with --config, a cluster exports its reports: lodestar export %s FILE --config NODE", spec.GroundName)
 	}
-	node, secrets, err := readController(nodePath)
+	node, _, err := readController(nodePath)
 	if err != nil {
 		return media.Contents{}, err
 	}
-	secure, err := secrets.Identity.MutualTLS()
+	secure, err := node.LAN()
 	if err != nil {
 		return media.Contents{}, err
 	}
@@ -136,16 +136,16 @@ func gatherReports(ctx context.Context, client *http.Client, urls []string) (io.
 	return io.NopCloser(&file), media.Write(ctx, &file, label, nil)
 }
 
-func readController(path string) (config.Node, config.Secrets, error) {
+func readController(path string) (config.Node, config.Credentials, error) {
 	node, err := config.Read(path)
 	if err != nil {
-		return node, config.Secrets{}, err
+		return node, config.Credentials{}, err
 	}
 	if node.Role != config.Controller {
-		return node, config.Secrets{}, exit.BadInput.Errorf("%s has the role %s, and media go through a controller", path, node.Role)
+		return node, config.Credentials{}, exit.BadInput.Errorf("%s has the role %s, and media go through a controller", path, node.Role)
 	}
-	secrets, err := node.Secrets()
-	return node, secrets, err
+	credentials, err := node.Credentials()
+	return node, credentials, err
 }
 
 func printContents(term *terminal, verb string, contents media.Contents) error {

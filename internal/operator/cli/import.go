@@ -11,7 +11,6 @@ import (
 	"lodestar/internal/content/media"
 	"lodestar/internal/node/config"
 	"lodestar/internal/platform/exit"
-	"lodestar/internal/protocol/keys"
 )
 
 func init() { register(newImport) }
@@ -54,7 +53,7 @@ func importMedia(cmd *cobra.Command, file *os.File, nodePath string) (media.Cont
 		if err != nil {
 			return media.Contents{}, err
 		}
-		return media.Deliver(ctx, file, node.Data, media.For(secrets.Site, keys.Own{}, installed.Charter))
+		return media.Deliver(ctx, file, node.Data, media.For(secrets.Site, secrets.OwnFile.Own, installed.Charter))
 	}
 	label, contents, err := media.Check(ctx, file, func(label *media.Reader) error {
 		if !label.ForGround {

@@ -57,7 +57,7 @@ func newJoin(term *terminal) *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.Var((*names)(&j.roles), "as", "controller, agent, both, or relay (default: all that a relay's or a crew's ticket allows)")
-	flags.StringVar(&j.name, "name", "", "what `lodestar keys SITE` calls the node (default: its role and number)")
+	flags.StringVar(&j.name, "name", "", "what the list of keys calls the node (default: its role and number)")
 	flags.IntVar(&j.number, "number", unnumbered, "the node's number in its site (default: by this computer's address, or else as the site's controllers say)")
 	flags.IntVar(&j.machine, "machine", unnumbered, "the agent's number, where it joins beside a controller (default: the controller's)")
 	flags.StringVar(&j.out, "out", "", "write the nodes' directories here, and start nothing (default: "+unitsDir+", and start their units)")

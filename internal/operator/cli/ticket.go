@@ -55,7 +55,7 @@ func newTicket(term *terminal) *cobra.Command {
 	bindSiteLabels(command, &t.query)
 	t.key.bind(command, signersKey)
 	command.Flags().StringVar(&t.out, "out", "", "write SITE.ticket in this directory, and not to the standard output")
-	command.Flags().StringVar(&t.name, "name", "", "what `lodestar keys SITE` calls the ticket (default: ticket-N, or crew-N)")
+	command.Flags().StringVar(&t.name, "name", "", "what the list of keys calls the ticket (default: ticket-N, or crew-N)")
 	// A ticket that opens no secret and makes no controller. Off because a new site needs controllers; give it for
 	// the people who only swap machines. Its gain was not measured; see journal/joining.md.
 	command.Flags().BoolVar(&t.agentsOnly, "agents-only", false, "make a ticket with which only agents can join")
@@ -69,7 +69,7 @@ func newTicket(term *terminal) *cobra.Command {
 			if t.out == "" {
 				fmt.Fprint(w, made[0].Ticket)
 			} else {
-				fmt.Fprintf(w, "Wrote %s under %s. Take each to its site, run `lodestar join` there, and then keep it in a safe.\n", count(len(made), "ticket"), t.out)
+				fmt.Fprintf(w, "Wrote each site's ticket under %s, %d in all. Run `lodestar join` with it there, and then keep it in a safe.\n", t.out, len(made))
 			}
 		})
 	})
