@@ -1,6 +1,7 @@
 package signing
 
 import (
+	"crypto/sha256"
 	"slices"
 )
 
@@ -16,8 +17,10 @@ type Roll struct {
 	// Rotation is the highest that a good signer has asked for.
 	Rotation uint32
 
-	changes  []change
-	siteKeys []drawn
+	// formerSigners has the hash of each revoked one.
+	formerSigners []Key
+	changes       []change
+	siteKeys      []drawn
 	// revoked, members and machines are the good signers' lists.
 	revoked, members, machines []Key
 	derivedLost                bool
@@ -39,7 +42,7 @@ type change struct {
 	by        Signer
 	// bySigner is set for a signer or the root, and good unless that was revoked.
 	bySigner, good bool
-	// taken is set once it has added to the roll.
+	// taken is set for a signer's, and for a grant that its key could make.
 	taken bool
 }
 
@@ -53,6 +56,9 @@ type drawn struct {
 // Roll passes over the statements that are about anything else.
 func (r Rules) Roll(origin Origin, statements []Statement) Roll {
 	roll := Roll{Origin: origin, Fleet: r.Fleet()}
+	for _, signer := range r.Revoked {
+		roll.formerSigners = append(roll.formerSigners, sha256.Sum256(signer.Key))
+	}
 	for _, statement := range Union(statements) {
 		site, aboutKeys := statement.Site()
 		if aboutKeys && site == origin.Site {
@@ -100,7 +106,6 @@ func (r *Roll) grant() {
 		r.add(Grant{Kind: Derived, Key: r.Key, Inbox: r.Key}, true, nil)
 	}
 	// All that is good comes first, so a key that has two grants goes by the good one.
-	followed := 0
 	for _, good := range []bool{true, false} {
 		for _, c := range r.changes {
 			for _, grant := range c.Grants {
@@ -109,26 +114,28 @@ func (r *Roll) grant() {
 				}
 			}
 		}
-		for limit := len(r.Entries) + map[bool]int{true: mostGranted, false: mostPending}[good]; followed < len(r.Entries); followed++ {
+		room := map[bool]int{true: mostGranted, false: mostPending}[good]
+		for followed := 0; followed < len(r.Entries); followed++ {
 			if r.Entries[followed].Good == good {
-				r.follow(r.Entries[followed], limit)
+				room = r.follow(r.Entries[followed], room)
 			}
 		}
-		followed = 0
 	}
 }
 
-// follow adds what one key has granted, until there are so many entries.
-func (r *Roll) follow(granter Entry, limit int) {
+// follow takes up to so many of one key's grants, and returns the room that is left. A grant of a
+// key that a signer has granted too is kept, since that signer may turn out to be a thief.
+func (r *Roll) follow(granter Entry, room int) int {
 	for i, c := range r.changes {
-		if c.bySigner || len(c.Grants) != 1 || len(r.Entries) >= limit || c.by.plain() != granter.Key {
+		if c.taken || len(c.Grants) != 1 || room == 0 || c.by.plain() != granter.Key {
 			continue
 		}
-		grant, allowed := granter.passOn(c.Grants[0])
-		if allowed && r.add(grant, granter.Good, append(slices.Clip(granter.chain), c.statement)) {
-			r.changes[i].taken = true
+		if grant, allowed := granter.passOn(c.Grants[0]); allowed {
+			r.add(grant, granter.Good, append(slices.Clip(granter.chain), c.statement))
+			r.changes[i].taken, room = true, room-1
 		}
 	}
+	return room
 }
 
 // passOn gives what a key's grant of another amounts to. A node cannot choose its inbox, nor a successor its name.
@@ -148,26 +155,31 @@ func (g Grant) passOn(next Grant) (_ Grant, allowed bool) {
 	return Grant{}, false
 }
 
-// add reports whether the key is new to its holder. A thief may claim another's key as its own successor, so holders are kept apart.
-func (r *Roll) add(grant Grant, byGood bool, chain []Statement) bool {
+// add passes over a key that its holder has already. A thief may claim another's key as its own successor, so holders are kept apart.
+func (r *Roll) add(grant Grant, byGood bool, chain []Statement) {
 	if slices.ContainsFunc(r.Entries, func(e Entry) bool { return e.Key == grant.Key && e.Holder() == grant.Holder() }) {
-		return false
+		return
 	}
 	revoked := slices.Contains(r.revoked, grant.Key) || slices.Contains(r.members, grant.Holder())
 	switch grant.Kind {
 	case Derived:
-		// It was the site's key, so it has been handed to every member.
-		revoked = len(r.Ended()) > 0 || r.derivedLost
+		revoked = len(r.Ended()) > 0
 	case Machine, CrewTicket:
 		revoked = revoked || slices.Contains(r.machines, grant.Holder())
 	case Ticket, Member:
 	}
 	r.Entries = append(r.Entries, Entry{Grant: grant, Good: byGood && !revoked, Revoked: revoked, chain: chain})
-	return true
 }
 
 // Ended lists all that has been revoked, of what could hold the site's key.
-func (r Roll) Ended() []Key { return inOrder(slices.Concat(r.revoked, r.members)) }
+func (r Roll) Ended() []Key {
+	ended := slices.Concat(r.revoked, r.members)
+	// The derived key was the site's too, so it has been handed to every member.
+	if r.derivedLost || r.Derived && len(ended) > 0 {
+		ended = append(ended, r.Key)
+	}
+	return inOrder(ended)
+}
 
 // Good gives a key's entry if it is good.
 func (r Roll) Good(key Key) (Entry, bool) {
@@ -179,7 +191,9 @@ func (r Roll) Good(key Key) (Entry, bool) {
 }
 
 // Is compares two keys, and their standing.
-func (e Entry) Is(other Entry) bool { return e.Grant == other.Grant && e.Good == other.Good && e.Revoked == other.Revoked }
+func (e Entry) Is(other Entry) bool {
+	return e.Grant == other.Grant && e.Good == other.Good && e.Revoked == other.Revoked
+}
 
 // Chain lists the grants that lead from a signer, or the derived key, to this one.
 func (e Entry) Chain() []Statement { return e.chain }
