@@ -175,6 +175,7 @@ type tracked struct {
 	doubts    []message.DataDoubt
 
 	dirty, committing bool
+	pacer             pacer
 	// lostSight is when an instance was last known to be healthy on a machine that then left, in Unix seconds.
 	lostSight int64
 	// outageEnded is set until recordOutage has seen it.
@@ -423,7 +424,7 @@ func (c *Controller) beginTenure() {
 	c.controls.oneOffs, c.forgotten = nil, nil
 	for _, a := range c.sorted {
 		a.ForgetAll()
-		a.lostSight = 0
+		a.lostSight, a.pacer.round = 0, nil
 		a.requests, a.committing, a.Progressed = nil, false, c.loop.Elapsed()
 		a.decisions, a.probation.judge = nil, nil
 	}
@@ -484,6 +485,11 @@ func (c *Controller) recorded(a *tracked, previous *app.Record) {
 
 // touch makes an app take a step soon.
 func (c *Controller) touch(a *tracked) {
+	a.pacer.round = nil
+	c.schedule(a)
+}
+
+func (c *Controller) schedule(a *tracked) {
 	if a.dirty || c.office.Role == order.Follower {
 		return
 	}

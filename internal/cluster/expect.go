@@ -7,9 +7,9 @@ import (
 	"lodestar/internal/protocol/spec"
 )
 
-// warnNext has the machines whose turn comes next check their files while the present turns last.
-func (c *Controller) warnNext(a *tracked, plan place.Plan) {
-	for _, s := range place.Next(a.Slots, plan.Places, plan.Budget) {
+// warn has the machines whose turn comes next check their files while the present turns last.
+func (c *Controller) warn(a *tracked, next []*place.Slot) {
+	for _, s := range next {
 		if !s.Warned {
 			s.Warned = true
 			c.send(s.Machine, order.ToAgent{Next: a.Name})

@@ -187,7 +187,7 @@ func (c *Controller) observe(a *tracked, index int, status order.Slot) {
 	if s.Detail != nil {
 		s.Watched = s.Detail.Spec.Runtime == spec.Kubernetes
 	}
-	c.touch(a)
+	hearSlot(c, a, s)
 }
 
 // noteVacancy wakes the apps if a slot's next version gives up a fixed port, which one may be

@@ -88,7 +88,8 @@ func (c *Controller) pursue(a *tracked) {
 	}
 	c.move(a, place.Moves(v.Present(), plan.Places, plan.Budget))
 	if r.Phase.InProgress() {
-		c.warnNext(a, plan)
+		c.warn(a, place.Next(a.Slots, plan.Places, plan.Budget))
+		keepRound(c, a, plan)
 	}
 	switch {
 	case r.Target() == nil:

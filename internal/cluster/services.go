@@ -28,9 +28,9 @@ func (c *Controller) touchUsers(used *tracked) {
 	}
 }
 
-// publishAll keeps the addresses that an app uses up to date, and returns its slots in reach.
-func (c *Controller) publishAll(a *tracked) []*place.Slot {
-	slots, lists := c.present(a), addressLists{}
+// publishAll keeps the addresses that an app uses up to date on some of its machines.
+func (c *Controller) publishAll(a *tracked, slots []*place.Slot) {
+	lists := addressLists{}
 	for _, s := range slots {
 		c.publish(a, s, s.Detail, lists)
 		if s.Hook.State.Open() {
@@ -41,7 +41,6 @@ func (c *Controller) publishAll(a *tracked) []*place.Slot {
 			c.publish(a, s, a.Record.Version, lists)
 		}
 	}
-	return slots
 }
 
 // addressLists works each app's list out once, for however many machines are told it at one moment.

@@ -14,6 +14,7 @@ import (
 // commit brings the next step.
 func (c *Controller) step(a *tracked) {
 	s := &stepping{c: c, a: a}
+	s.round, s.slots = a.pacer.begin(c, a)
 	for _, stage := range [...]func(*stepping) (stop bool){
 		// Only a leader whose last write is over may decide. Any controller may permit a restart.
 		(*stepping).awaitOffice,
@@ -36,7 +37,11 @@ func (c *Controller) step(a *tracked) {
 			return
 		}
 	}
-	c.pursue(a)
+	if s.round != nil {
+		pursueRound(c, a, s.round, s.slots)
+	} else {
+		c.pursue(a)
+	}
 	c.recordOutage(a)
 }
 
@@ -44,8 +49,9 @@ func (c *Controller) step(a *tracked) {
 type stepping struct {
 	c *Controller
 	a *tracked
-	// slots are those in reach, from heedMachines on.
+	// slots are those in reach, from heedMachines on. In a round, they are only those with news.
 	slots []*place.Slot
+	round *place.Round
 }
 
 func (s *stepping) awaitOffice() (stop bool) {
@@ -61,7 +67,9 @@ func (s *stepping) awaitOffice() (stop bool) {
 		return a.committing
 	}
 	ready := c.ready()
-	c.permitRestarts(a, c.publishAll(a))
+	slots := c.present(a)
+	c.publishAll(a, slots)
+	c.permitRestarts(a, slots)
 	if ready && c.office.Established && !c.office.Bars(a.Name) {
 		healUnrecorded(c, a)
 	}
@@ -90,7 +98,10 @@ func (s *stepping) heedMachines() (stop bool) {
 	if !c.ready() {
 		return true
 	}
-	s.slots = c.publishAll(a)
+	if s.round == nil {
+		s.slots = c.present(a)
+	}
+	c.publishAll(a, s.slots)
 	c.endRetiredHooks(a, s.slots)
 	if c.heedMachines(a, s.slots) {
 		return true

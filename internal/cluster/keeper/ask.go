@@ -172,9 +172,26 @@ func (k *Keeper) wanted(p *peer) bool {
 	return p.speaks && (!p.node.Machine || k.site.Keeps(p.node) || slices.Contains(k.guests, p.node))
 }
 
+// wantedPeers lists those that are wanted, in order, with no look at a wide site's other machines.
+func wantedPeers(k *Keeper) []*peer {
+	controllers, _ := k.locate(lan.Machine(0))
+	peers := append(make([]*peer, 0, 8), k.peers[:controllers]...)
+	for _, roster := range k.site.Rosters {
+		for _, machine := range roster.Machines {
+			peers = append(peers, k.peer(lan.Machine(machine)))
+		}
+	}
+	for _, guest := range k.guests {
+		peers = append(peers, k.peer(guest))
+	}
+	peers = slices.DeleteFunc(peers, func(p *peer) bool { return p == nil || !p.speaks })
+	slices.SortFunc(peers, func(x, y *peer) int { return comparePeers(x.node, y.node) })
+	return slices.Compact(peers)
+}
+
 // doubtful reports whether a look would make any keeper sure.
 func (k *Keeper) doubtful() bool {
-	return len(k.site.Rosters)+len(k.guests) > 0 && slices.ContainsFunc(k.peers, func(p *peer) bool { return (p.unassured() || p.incomplete()) && k.wanted(p) })
+	return len(k.site.Rosters)+len(k.guests) > 0 && slices.ContainsFunc(wantedPeers(k), func(p *peer) bool { return p.unassured() || p.incomplete() })
 }
 
 func (p *peer) unassured() bool { return p.trust != known.Sure && !p.assured }
@@ -199,8 +216,10 @@ func (k *Keeper) begin() {
 		k.merge(w.news, nil)
 	}
 	k.waiting, k.queued = append(k.waiting, k.queued...), nil
-	everyone := slices.ContainsFunc(k.waiting, func(w *waiter) bool { return w.everyone })
-	k.asking = &asking{asked: slices.DeleteFunc(slices.Clone(k.peers), func(p *peer) bool { return !k.wanted(p) && (!everyone || !p.speaks) })}
+	k.asking = &asking{asked: wantedPeers(k)}
+	if slices.ContainsFunc(k.waiting, func(w *waiter) bool { return w.everyone }) {
+		k.asking.asked = slices.DeleteFunc(slices.Clone(k.peers), func(p *peer) bool { return !p.speaks })
+	}
 	k.pass(k.asking.asked)
 }
 

@@ -55,7 +55,7 @@ func (k *Keeper) Voterless() bool {
 
 // AllVoterless reports whether every keeper in reach said so too, when it last answered.
 func (k *Keeper) AllVoterless() bool {
-	return k.Voterless() && !slices.ContainsFunc(k.peers, func(p *peer) bool { return k.wanted(p) && !p.voterless })
+	return k.Voterless() && !slices.ContainsFunc(wantedPeers(k), func(p *peer) bool { return !p.voterless })
 }
 
 // remembers reports whether a node is in reach, with a disk that is not empty.

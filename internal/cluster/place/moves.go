@@ -55,8 +55,8 @@ type Move struct {
 }
 
 // Moves takes the slots as far towards what is wanted as a budget allows. Earlier places go first.
-func Moves(have []*Slot, want []Place, budget Budget) (moves []Move) {
-	machines, serving := 0, 0
+func Moves(have []*Slot, want []Place, budget Budget) []Move {
+	machines, m := 0, mover{budget: budget}
 	for _, s := range have {
 		machines = max(machines, s.Machine+1)
 	}
@@ -66,47 +66,65 @@ func Moves(have []*Slot, want []Place, budget Budget) (moves []Move) {
 	slots, wanted, empty := make([]*Slot, machines), make([]bool, machines), &Slot{}
 	for _, p := range want {
 		wanted[p.Machine] = p.Run != nil
-		serving += oneIf(p.Run != nil && p.Serves)
+		m.serving += oneIf(p.Run != nil && p.Serves)
 	}
 	for _, s := range have {
 		if s.occupied() && !wanted[s.Machine] {
-			moves = append(moves, Move{s.Machine, Stop, nil})
+			m.add(s.Machine, Stop, nil)
 		} else {
 			slots[s.Machine] = s
 		}
 	}
 	var extras []Place
 	for _, p := range want {
-		s, next := cmp.Or(slots[p.Machine], empty), p.Next
-		switch {
-		case p.Run == nil:
-		case p.Extra:
+		if p.Run != nil && p.Extra {
 			extras = append(extras, p)
-		case s.Version == p.Run.ID:
-			if s.Ask != 0 {
-				moves = append(moves, Move{p.Machine, Permit, p.Run})
-			}
-			if p.Adopt {
-				moves = append(moves, Move{p.Machine, Run, p.Run})
-			}
-		case !s.Up():
-			moves = append(moves, Move{p.Machine, Run, p.Run})
-		case s.has(p.Run) && serving > budget.Available:
-			moves = append(moves, Move{p.Machine, Replace, p.Run})
-			serving--
-		default:
-			next = p.Run
 		}
-		if next != nil && s.Fetch != next.Fetch().Key() {
-			moves = append(moves, Move{p.Machine, Fetch, next})
-		}
+		m.run(cmp.Or(slots[p.Machine], empty), p)
 	}
 	for _, p := range slices.Backward(extras) {
-		if without := serving - oneIf(p.Serves); without >= budget.Enough {
-			moves, serving = append(moves, Move{p.Machine, Stop, nil}), without
+		if without := m.serving - oneIf(p.Serves); without >= budget.Enough {
+			m.add(p.Machine, Stop, nil)
+			m.serving = without
 		}
 	}
-	return moves
+	return m.moves
+}
+
+// mover gathers moves, and counts what would serve after them.
+type mover struct {
+	budget  Budget
+	serving int
+	moves   []Move
+}
+
+func (m *mover) add(machine int, action Action, version *order.Version) {
+	m.moves = append(m.moves, Move{machine, action, version})
+}
+
+// run takes one slot towards its place, but stops nothing.
+func (m *mover) run(s *Slot, p Place) {
+	next := p.Next
+	switch {
+	case p.Run == nil, p.Extra:
+	case s.Version == p.Run.ID:
+		if s.Ask != 0 {
+			m.add(p.Machine, Permit, p.Run)
+		}
+		if p.Adopt {
+			m.add(p.Machine, Run, p.Run)
+		}
+	case !s.Up():
+		m.add(p.Machine, Run, p.Run)
+	case s.has(p.Run) && m.serving > m.budget.Available:
+		m.add(p.Machine, Replace, p.Run)
+		m.serving--
+	default:
+		next = p.Run
+	}
+	if next != nil && s.Fetch != next.Fetch().Key() {
+		m.add(p.Machine, Fetch, next)
+	}
 }
 
 // Next lists the slots that Moves would replace if the instances that are being replaced served again.

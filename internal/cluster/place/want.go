@@ -36,6 +36,8 @@ type Plan struct {
 	Reason  Reason
 	// WakeAt is when the plan may change with no news, or 0.
 	WakeAt time.Duration
+
+	isRound bool
 }
 
 // Milestone is a step of a rollout that is recorded before anything follows from it.
@@ -118,6 +120,7 @@ func Want(v View) Plan {
 		d.Places[at].Serves = d.serves(v.slot(p.Machine))
 	}
 	d.Reason = d.reason()
+	d.isRound = d.onlyTakesTurns()
 	d.WakeAt = v.NextChange
 	return d.Plan
 }

@@ -110,14 +110,29 @@ func TestRoomIsKeptForARevertOnlyDuringAProbation(t *testing.T) {
 	})
 }
 
+// awaitEarlierModel has code rolled back past the commit of model 2, and some further models that have run since.
+func awaitEarlierModel(further int) *usage.Log {
+	l := logWithModels()
+	l.Given[3].With = l.Given[1]
+	back := give(l, usage.Command{At: 5 * hour, Verb: usage.Rollback})
+	back.Generation, back.Targets = 3, []api.Target{{Name: cluster, Restores: 1}}
+	status := &l.Looks[cluster][2].Report.Apps[0]
+	status.Waiting, status.Note = []message.Waiting{{Generation: 3, Reason: message.ForNeed}}, "roll those back too"
+	for i := range further {
+		last := &l.Looks[cluster][len(l.Looks[cluster])-1]
+		next := *last
+		last.To, next.From, next.Report.Apps = last.From+hour, last.From+hour, slices.Clone(last.Report.Apps)
+		deploy := give(l, usage.Command{At: next.From, Verb: usage.Deploy, Version: 3 + i})
+		deploy.App, deploy.Generation, deploy.Targets = usage.Model, uint64(3+i), []api.Target{{Name: cluster}}
+		next.Report.Apps[1].Generation = deploy.Generation
+		l.Looks[cluster] = append(l.Looks[cluster], next)
+	}
+	return l
+}
+
 func TestCodeAwaitsAnEarlierModelOnlyIfTheClusterMayLackThat(t *testing.T) {
 	checkExcuse(t, "waits with no cause", func(excused bool) *usage.Log {
-		l := logWithModels()
-		l.Given[3].With = l.Given[1]
-		back := give(l, usage.Command{At: 5 * hour, Verb: usage.Rollback})
-		back.Generation, back.Targets = 3, []api.Target{{Name: cluster, Restores: 1}}
-		status := &l.Looks[cluster][2].Report.Apps[0]
-		status.Waiting, status.Note = []message.Waiting{{Generation: 3, Reason: message.ForNeed}}, "roll those back too"
+		l := awaitEarlierModel(0)
 		for _, look := range l.Looks[cluster][:2] {
 			if excused {
 				look.Report.Apps[1] = message.AppStatus{}
@@ -125,4 +140,5 @@ func TestCodeAwaitsAnEarlierModelOnlyIfTheClusterMayLackThat(t *testing.T) {
 		}
 		return l
 	})
+	checkExcuse(t, "waits with no cause", func(excused bool) *usage.Log { return awaitEarlierModel(map[bool]int{true: 2, false: 1}[excused]) })
 }
