@@ -75,6 +75,9 @@ func New(seed uint64) (*Case, error) {
 		return nil, err
 	}
 	drawWorkshop(c)
+	drawCheckers(c)
+	drawLenders(c)
+	drawRush(c)
 	drawNeverAhead(c)
 	drawCalendars(c)
 	drawOutboxes(c)

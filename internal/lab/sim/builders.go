@@ -14,6 +14,8 @@ type Workshop struct {
 	scenario.Computers
 	// Builders has, for each, the changes in its condition.
 	Builders [][]Spell
+	// Lenders is simdepot.Catalog.Lenders.
+	Lenders []simdepot.Condition `json:",omitempty"`
 	// Retention is the fleet's.
 	Retention spec.Retention `json:",omitzero"`
 }

@@ -68,6 +68,7 @@ type Script struct {
 	// Rescues lets a crew override keepers of its own accord.
 	Rescues    bool       `json:",omitempty"`
 	Workshop   *Workshop  `json:",omitempty"`
+	Rush       *Rush      `json:",omitempty"`
 	NeverAhead NeverAhead `json:",omitempty"`
 	// Offers are for the apps of Commands.
 	Offers  []scenario.Offer `json:",omitempty"`
@@ -225,6 +226,9 @@ func (r *run) schedule(script Script) {
 	}
 	r.scheduleRestore(script.Restore)
 	r.playReplacements()
+	if script.Rush != nil {
+		r.world.At(script.Rush.At, (&rusher{run: r, Rush: *script.Rush}).begin)
+	}
 	r.playUpgrades()
 	r.playFlips(script.Flips)
 	r.tampered = len(script.Flips)+len(script.Copies)+len(script.Growths) > 0
@@ -267,6 +271,9 @@ func newRun(s *scenario.Scenario, options Options) *run {
 	r.upgrades, r.plannedJobs = upgrades{planned: options.Upgrades}, options.Jobs
 	r.catalog, r.snapshots = simdepot.NewCatalog(withScriptApps(s, options.Script)), map[uint64][]snapshot{}
 	r.catalog.Nominal, r.workshop = options.NominalCosts, options.Workshop
+	if r.workshop != nil {
+		r.catalog.Lenders = r.workshop.Lenders
+	}
 	r.rescues, r.commanded, r.near = options.Rescues, len(options.Commands) > 0, options.Near
 	r.reserving = slices.ContainsFunc(options.Commands, func(c usage.Command) bool { return c.Settings.GPUs+c.Settings.Memory > 0 })
 	r.spareKeys, r.asWide = spareKeys(options.Rotations), options.AsWide

@@ -48,7 +48,9 @@ func takes(bytes int64, rate float64) time.Duration {
 type Catalog struct {
 	// Nominal charges a patch only for its bytes, on as many cores as it likes, at any effort. It is off because that hides
 	// most of what making and applying cost; set it to compare with release 2.0. See journal/real-costs.md.
-	Nominal   bool
+	Nominal bool
+	// Lenders are the conditions in which each site's machines decode, by their numbers and then round again. None means sound.
+	Lenders   []Condition
 	computers scenario.Computers
 
 	versions map[string][]*release

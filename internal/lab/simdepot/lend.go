@@ -46,6 +46,14 @@ func (a *application) lenders() (idle []*Depot) {
 	return idle
 }
 
+// conditionOf is how a machine of d's site decodes.
+func conditionOf(d, machine *Depot) Condition {
+	if len(d.Lenders) == 0 {
+		return Sound
+	}
+	return d.Lenders[(slices.Index(d.site.members, machine)-lan.MostControllers)%len(d.Lenders)]
+}
+
 // spread does some of a patch's work, in errands that each fill a computer. The controller keeps one if it is free, and any that no machine takes.
 func (a *application) spread(work cost.Task, crossing int64, done func()) {
 	d, own := a.depot, a.depot.applying()
@@ -78,9 +86,17 @@ func (a *application) spread(work cost.Task, crossing int64, done func()) {
 	for i, machine := range lenders {
 		// They share the controller's line.
 		lasts := errandStart + takes(crossing*int64(i+1)/int64(count), lanRate) + errand.On(int(cores))
+		condition := conditionOf(d, machine)
+		switch condition {
+		case Dead:
+			lasts = errandStart
+		case Slow:
+			lasts += lasts / 2 // it is late by then
+		case Sound, Wrong:
+		}
 		machine.lentUntil = machine.process.Elapsed() + lasts
 		d.process.After(lasts, func() {
-			if d.reaches(machine) {
+			if d.reaches(machine) && condition == Sound {
 				finish()
 				return
 			}

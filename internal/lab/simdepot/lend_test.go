@@ -13,10 +13,11 @@ import (
 )
 
 // upgradeTakes applies a patch of 10 MB at a site with four machines, which fault may harm meanwhile.
-func upgradeTakes(t *testing.T, kind scenario.AppKind, needs map[string]string, fault func(machine *world.Host)) time.Duration {
+func upgradeTakes(t *testing.T, kind scenario.AppKind, needs map[string]string, fault func(machine *world.Host), lenders ...simdepot.Condition) time.Duration {
 	s := &scenario.Scenario{Header: scenario.Header{Apps: []scenario.App{{Name: "app", Kind: kind, Size: 500e6}}}}
 	s.Ops = []scenario.Op{{Kind: scenario.Deploy, App: "app", Change: 0.02}}
 	w, catalog := world.New(1), simdepot.NewCatalog(s)
+	catalog.Lenders = lenders
 	open := func(site *simdepot.Site, self lan.Peer) (d *simdepot.Depot, host *world.Host) {
 		host = w.NewHost("host", func(process *world.Process) { d = site.Open(process, self) })
 		host.Start()
@@ -62,5 +63,15 @@ func TestMachinesShareAPatchOfManyUnits(t *testing.T) {
 	}
 	if program, alone := upgradeTakes(t, scenario.Binary, nil, none), upgradeTakes(t, scenario.Binary, unmet, none); program != alone {
 		t.Errorf("one program took %v, and %v alone", program, alone)
+	}
+}
+
+func TestAFaultyLenderCostsTime(t *testing.T) {
+	none := func(*world.Host) {}
+	sound := upgradeTakes(t, scenario.Tree, nil, none)
+	for _, condition := range []simdepot.Condition{simdepot.Dead, simdepot.Slow, simdepot.Wrong} {
+		if took := upgradeTakes(t, scenario.Tree, nil, none, simdepot.Sound, condition); took <= sound {
+			t.Errorf("it took %v with %s machines, and %v with sound ones", took, condition, sound)
+		}
 	}
 }
