@@ -198,3 +198,17 @@ From the changelog and the manual.
 | P209 | A builder that dies, hangs or has a damaged disk costs only time | Rules `files-whole`, `converges` in `builders` |
 | P210 | A file that has left its outbox comes home whole | Rule `taken-comes-home-whole` |
 | P211 | It is listed once, by every replica, from then on | Rules `outbox-lists-once`, `home-stays-home` |
+
+## Shared work, known layers, overload and slow disks
+
+| | Promise | Checked by |
+|---|---|---|
+| P700 | Another computer checks each builder's patch, and a replica every urgent one | Rules `maker-is-not-checker`, `replica-checks-urgent` |
+| P701 | A builder or a lending machine that dies, hangs or is wrong costs only time. No site rejects a patch for it | Rules `no-patch-is-rejected`, `files-whole`, `converges` in `sharing` |
+| P702 | A machine is lent only what it may run, and nothing while it is drained | Rule `lender-may-see` |
+| P703 | It decodes at the lowest priority | Rule `decoder-yields` |
+| P704 | `deploy` pulls no layer that one of the app's last twelve releases has | Rule `known-layer-stays` |
+| P705 | An image has the files of its layers, whichever were known or written as differences | Rule `image-is-whole` |
+| P706 | An overloaded replica answers `unavailable` with `Retry-After`, and saves nothing that it turns away | Rules `overload-says-when`, `overload-tells-true` |
+| P707 | Urgent submissions, rollbacks and pauses always pass it, and the commands ask again | Rules `urgent-is-admitted`, `command-asks-again` |
+| P708 | A slow disk delays only large releases | Rules `urgent-is-saved-promptly`, `urgent-passes`, `ground-answers`, `files-whole`, `converges` in `heavy` |
