@@ -12,7 +12,7 @@ import (
 // is lost if the window closes first, so it begins only when the end is near, and only a few times.
 // Times are by the wall clock, as applying is.
 const (
-	lookGap = 250 * time.Millisecond
+	lookGap = 50 * time.Millisecond
 	// horizon is how soon the last piece must be expected. It is also the most time that can be saved.
 	horizon = 15 * time.Minute
 	// pause is the gap between pieces after which their rate is measured afresh.

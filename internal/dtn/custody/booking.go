@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// replanGap is how soon after news a queue is made again, and urgentGap after news of urgent work.
+	// replanGap is how soon after news a busy link's queue is made again, and urgentGap after news of urgent work.
 	replanGap, urgentGap = 3 * time.Second, time.Second / 2
 	// gapForEachPatch leaves a node with very many patches most of its time for moving them.
 	gapForEachPatch = 50 * time.Microsecond
@@ -33,10 +33,10 @@ const (
 type regionState struct {
 	// changes counts the news that could alter what to send.
 	changes uint64
-	// pressing is that count when urgent work last came.
-	pressing uint64
-	usage    schedule.Usage
-	order    schedule.Order
+	// grown is that count when work last came, and pressing when urgent work did.
+	grown, pressing uint64
+	usage           schedule.Usage
+	order           schedule.Order
 	// booking is the latest, and bookedAt the count of changes when it was made.
 	booking  *schedule.Booking
 	bookedAt uint64
@@ -206,7 +206,7 @@ func (n *Node) stands(peer *peer, r *fleet.Region) bool {
 	} else if lane.planned != state.changes {
 		life = min(life, lane.gap)
 	}
-	wait := lane.plannedAt + n.lifeIfFed(peer, r, life) - n.loop.Elapsed()
+	wait := lane.plannedAt + n.lifeIfIdle(peer, r, life) - n.loop.Elapsed()
 	if !lane.fresh || wait <= 0 {
 		return false
 	}

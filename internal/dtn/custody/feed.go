@@ -36,10 +36,13 @@ func (n *Node) isTrunk(to *fleet.Site) bool {
 	return max(planned.Rate, to.Contact.Rate) >= trunkRate
 }
 
-// lifeIfFed shortens a queue's life if the link has run out of pieces, and more have landed.
-func (n *Node) lifeIfFed(peer *peer, r *fleet.Region, life time.Duration) time.Duration {
-	if busy := len(peer.Parcels) > 0 && peer.Parcels[0].Class != link.Spare; busy || !peer.lane(r).fed {
+// lifeIfIdle shortens a queue's life if the link has run out of pieces, and more have landed or been asked for.
+func (n *Node) lifeIfIdle(peer *peer, r *fleet.Region, life time.Duration) time.Duration {
+	lane, bearing := peer.lane(r), bearingOn(n.fleet, peer.Site, r)
+	busy := len(peer.Parcels) > 0 && peer.Parcels[0].Class != link.Spare
+	asked := lane.planned < n.state(r).grown && !bearing.Dormant()
+	if busy || !lane.fed && !asked {
 		return life
 	}
-	return min(life, max(feedGap, feedGapAJob*time.Duration(r.Jobs()), gapForEachPatch*time.Duration(n.hold.Len())))
+	return min(life, max(feedGap, feedGapAJob*time.Duration(bearing.Jobs()), gapForEachPatch*time.Duration(n.hold.Len())))
 }

@@ -14,6 +14,8 @@ const (
 	answerShare = 0.02
 	// leastGap bounds the work that one site can make for the ground, however fast its links.
 	leastGap = 400 * time.Millisecond
+	// leastShipmentGap is shorter, since a relay passes on no piece until a shipment lists it.
+	leastShipmentGap = 50 * time.Millisecond
 )
 
 // usualGap is the time between two versions of a posting, once a burst is over. It is
@@ -24,6 +26,9 @@ func (f *Flood) usualGap(p *posting) time.Duration {
 		return statusGap
 	}
 	now, gap, delay := f.config.Links.Now(), leastGap, time.Duration(0)
+	if p.slot.Kind == message.KindShipment {
+		gap = leastShipmentGap
+	}
 	share := statusShare
 	if f.loop.Elapsed() < f.answerUntil {
 		share = answerShare
