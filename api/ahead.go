@@ -79,6 +79,8 @@ type Build struct {
 	Spec      spec.App              `json:"spec,omitzero"`
 	Secrets   []string              `json:"secrets,omitempty"`
 	Signature []byte                `json:"signature,omitempty" cbor:"-"`
+	// ClusterSecrets has every value empty.
+	ClusterSecrets spec.ClusterSecrets `json:"clusterSecrets,omitzero" cbor:"-"`
 	// Withdraw recalls the release instead, or with none, every build of the app. It needs no spec.
 	Withdraw bool `json:"withdraw,omitempty"`
 	// CheckOnly saves nothing, and the release need not be uploaded.
@@ -89,7 +91,7 @@ type Build struct {
 func (b Build) Deploy() Submission {
 	deploy := Submission{
 		Action: Deploy, App: b.App, Targets: b.Targets, RequestID: b.RequestID,
-		Release: b.Release, Releases: b.Releases, Version: b.Version, Spec: b.Spec, Signature: b.Signature,
+		Release: b.Release, Releases: b.Releases, Version: b.Version, Spec: b.Spec, Signature: b.Signature, ClusterSecrets: b.ClusterSecrets,
 	}
 	if len(b.Secrets) > 0 {
 		deploy.Secrets = spec.Secrets{}

@@ -101,7 +101,7 @@ type Wanted struct {
 func DeployOf(file spec.AppFile) Submission {
 	return Submission{
 		Action: Deploy, App: file.Metadata.Name, Targets: TargetsOf(file), Release: file.Spec.Release, Version: file.Metadata.Version,
-		Spec: file.Spec.App, Required: file.Spec.Required, Secrets: file.Secrets, Waves: WavesOf(file),
+		Spec: file.Spec.App, Required: file.Spec.Required, Secrets: file.Secrets, ClusterSecrets: file.ClusterSecrets, Waves: WavesOf(file),
 	}
 }
 

@@ -36,6 +36,9 @@ func (h *Hotfix) AllReleases() []digest.Sum {
 
 // ReleaseFor is the fix for one target, or zero.
 func (h *Hotfix) ReleaseFor(cluster string) digest.Sum {
+	if h == nil {
+		return digest.Sum{}
+	}
 	if len(h.Releases) > 0 {
 		return h.Releases[cluster]
 	}

@@ -9,34 +9,36 @@ import (
 // These name the parts of an App and of a Submission, for programs outside this module.
 // The manual's reference of fields says what each means.
 type (
-	AppDocument   = spec.AppFile
-	AppHealth     = spec.Health
-	AppMetrics    = spec.Metrics
-	AppRollout    = spec.Rollout
-	Box           = spec.Box
-	Capability    = spec.Capability
-	Digest        = digest.Sum
-	Duration      = spec.Duration
-	ConfigFile    = spec.File
-	Hooks         = spec.Hooks
-	HotfixChoice  = spec.Hotfix
-	SendAhead     = spec.SendAhead
-	OnFailure     = spec.OnFailure
-	OnSilence     = spec.OnSilence
-	OnUnknown     = spec.OnUnknown
-	Override      = spec.Override
-	Portion       = spec.Portion
-	Replicas      = spec.Replicas
-	Resources     = spec.Resources
-	Restore       = spec.Restore
-	RolloutWindow = spec.Window
-	Runtime       = spec.Runtime
-	JobSchedule   = spec.Schedule
-	Secrets       = spec.Secrets
-	Needs         = spec.Needs
-	Size          = units.Size
-	Stop          = spec.Stop
-	Volume        = spec.Volume
+	AppDocument    = spec.AppFile
+	AppHealth      = spec.Health
+	AppMetrics     = spec.Metrics
+	AppRollout     = spec.Rollout
+	Box            = spec.Box
+	Capability     = spec.Capability
+	ClusterSecrets = spec.ClusterSecrets
+	SecretSource   = spec.SecretSource
+	Digest         = digest.Sum
+	Duration       = spec.Duration
+	ConfigFile     = spec.File
+	Hooks          = spec.Hooks
+	HotfixChoice   = spec.Hotfix
+	SendAhead      = spec.SendAhead
+	OnFailure      = spec.OnFailure
+	OnSilence      = spec.OnSilence
+	OnUnknown      = spec.OnUnknown
+	Override       = spec.Override
+	Portion        = spec.Portion
+	Replicas       = spec.Replicas
+	Resources      = spec.Resources
+	Restore        = spec.Restore
+	RolloutWindow  = spec.Window
+	Runtime        = spec.Runtime
+	JobSchedule    = spec.Schedule
+	Secrets        = spec.Secrets
+	Needs          = spec.Needs
+	Size           = units.Size
+	Stop           = spec.Stop
+	Volume         = spec.Volume
 )
 
 // These name what the ground adds to an App. A client does not set them.

@@ -82,6 +82,8 @@ type Submission struct {
 	Signature []byte `json:"signature,omitempty" cbor:"-"`
 	// Secrets are a deploy's, in the clear. The ground keeps them only sealed.
 	Secrets spec.Secrets `json:"secrets,omitempty" cbor:"-"`
+	// ClusterSecrets add to those, or replace them, on one target each. Unless it is nil, it names every target.
+	ClusterSecrets spec.ClusterSecrets `json:"clusterSecrets,omitzero" cbor:"-"`
 
 	// To and LastGood are a rollback's. With neither, it returns to what was
 	// intended before the latest deploy.
@@ -99,6 +101,24 @@ type Submission struct {
 
 // Reuses reports whether a deploy takes a release that the app has had.
 func (s Submission) Reuses() bool { return s.ReleaseOf != 0 || s.Running }
+
+// SecretsOn are all the secrets of one target.
+func (s Submission) SecretsOn(cluster string) spec.Secrets {
+	return s.ClusterSecrets.On(cluster, s.Secrets)
+}
+
+// SecretNamesOn lists their names, in order.
+func (s Submission) SecretNamesOn(cluster string) []string {
+	return slices.Sorted(maps.Keys(s.SecretsOn(cluster)))
+}
+
+// HasSecrets reports whether any target may have one.
+func (s Submission) HasSecrets() bool { return len(s.Secrets) > 0 || s.ClusterSecrets != nil }
+
+// DiffersByCluster reports whether the ground keeps a spec for each of a deploy's targets.
+func (s Submission) DiffersByCluster() bool {
+	return s.HasSecrets() || len(s.Spec.Overrides) > 0 || s.Spec.Privilege() != "" || spec.OwnValue(s.Spec) != ""
+}
 
 // NoteSource adds to Sources, unless the source is zero.
 func (s *Submission) NoteSource(cluster string, source digest.Sum) {

@@ -52,7 +52,7 @@ func (s Submission) Validate() error {
 		}
 	}
 	if s.Action == Deploy {
-		if err := cmp.Or(spec.CheckReleaseVersion(s.Version), s.Spec.Validate(), s.Secrets.Validate(s.Spec)); err != nil {
+		if err := cmp.Or(spec.CheckReleaseVersion(s.Version), s.Spec.Validate(), s.ClusterSecrets.Validate(s.Secrets, s.Spec)); err != nil {
 			return Errorf(Invalid, "%v", err)
 		}
 	}

@@ -75,7 +75,7 @@ One row for each thing that the brief or the manual says will hold. [The fault r
 | P52 | Every change is in the audit log | Rule `change-is-audited` |
 | P53 | So is every refusal of a known operator | Rule `refusal-is-audited` |
 | P54 | A secret's value is in no relay, backup, node's log or answer | Rule `secret-is-hidden` |
-| P55 | Each instance has the secrets of its own generation | Rule `secret-arrives` |
+| P55 | Each instance has the secrets of its own generation, and its own cluster's values | Rules `secret-arrives`, `values-are-its-own` |
 | P56 | A relay cannot read an app's settings | Rule `relay-is-blind` |
 | P57 | What a relay forges, alters, misdirects or replays has no effect | `TestARelayCannotForgeAlterOrRedirect`, `TestARelayCanAddBlocksButForgeNothing`, `TestALyingRelayCostsWavesOnlyTime` |
 | P58 | An app can read neither its node's keys nor another app's files | Rule `apps-are-kept-apart`. `TestAppsReachNothingOfEachOthersOrTheNodes` |

@@ -27,7 +27,7 @@ func (g *Ground) checkAddresses(caller api.Caller, submission api.Submission, cl
 	for _, name := range clusters {
 		app := g.specFor(submission, name)
 		for _, other := range g.view.For(caller).Unaddressed(name, app) {
-			if wantsAddress(app, submission.Secrets, other) && !slices.Contains(peers, other) {
+			if wantsAddress(app, submission.SecretsOn(name), other) && !slices.Contains(peers, other) {
 				return errNoAddress(name, submission.App, other)
 			}
 		}
@@ -54,7 +54,7 @@ func (g *Ground) checkUsers(caller api.Caller, chart ledger.Submit, together []l
 		for i := range together {
 			if user := &together[i].Submission; user.Targets.Picks(name, cluster.Labels) {
 				_, needs := user.Spec.Needs[app]
-				users[user.App] = needs && wantsAddress(g.specFor(*user, name), user.Secrets, app)
+				users[user.App] = needs && wantsAddress(g.specFor(*user, name), user.SecretsOn(name), app)
 			}
 		}
 		for _, user := range slices.Sorted(maps.Keys(users)) {

@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"lodestar/api"
-	"lodestar/internal/content/digest"
 	"lodestar/internal/ground/ledger"
 	"lodestar/internal/ground/status"
 	"lodestar/internal/protocol/spec"
@@ -65,7 +64,8 @@ func (g *Ground) compareAll(caller api.Caller, comparison api.Comparison, sameCo
 
 func (g *Ground) warningsOf(view status.View, deploy api.Submission, clusters []string) api.Warnings {
 	warnings := view.SpecWarnings(deploy.Spec)
-	next := ledger.Generation{Number: math.MaxUint64, Fingerprints: g.fingerprints(deploy)}
+	next := ledger.Generation{Number: math.MaxUint64}
+	next.Fingerprints, next.OwnFingerprints = g.fingerprints(deploy, clusters)
 	for _, cluster := range clusters {
 		site, _ := view.Ledger.Fleet().Cluster(cluster)
 		next.Spec = deploy.Spec.For(cluster, site.Labels)
@@ -95,12 +95,14 @@ func (g *Ground) compare(book *ledger.Ledger, caller api.Caller, deploy api.Subm
 	}
 	// Only a deployer may ask, since the answer tells whether a guess at a secret is right.
 	clusters, refusal := book.Targets(deploy)
-	difference.Refusal = cmp.Or(refusal, caller.CheckTargets(deploy.App, clusters, deploy.Targets.Clusters), checkOverrides(book, deploy))
+	difference.Refusal = cmp.Or(refusal, caller.CheckTargets(deploy.App, clusters, deploy.Targets.Clusters), checkOwnValues(book, deploy, clusters))
 	if difference.Refusal != nil {
 		return difference
 	}
 	difference.Targeted, difference.Newest = clusters, book.Latest(deploy.App)
-	prints, origins, halted := g.fingerprints(deploy), map[uint64]ledger.Generation{}, map[uint64]bool{}
+	var given ledger.Generation
+	given.Fingerprints, given.OwnFingerprints = g.fingerprints(deploy, clusters)
+	origins, halted := map[uint64]ledger.Generation{}, map[uint64]bool{}
 	untried := map[string]uint64{}
 	for _, cluster := range clusters {
 		var step ledger.Step
@@ -116,9 +118,9 @@ func (g *Ground) compare(book *ledger.Ledger, caller api.Caller, deploy api.Subm
 			origins[step.Origin], halted[step.Origin] = origin, origin.Change != 0 && book.HaltedByGroup(deploy.App, origin)
 		}
 		site, _ := book.Fleet().Cluster(cluster)
-		wanted := origin.SpecOn(cluster)
+		wanted, prints := origin.SpecOn(cluster), given.FingerprintsOn(cluster)
 		// Secrets that were sealed before the ledger kept fingerprints are not known to be the same.
-		sameSecrets := len(wanted.Sealed) == len(prints) && maps.Equal(origin.Fingerprints, prints)
+		sameSecrets := len(wanted.Sealed) == len(prints) && maps.Equal(origin.FingerprintsOn(cluster), prints)
 		// What was saved below level 3 reads the same file in another way. That is no reason to run a job again.
 		sameMeaning := len(wanted.Literal()) == 0 || wanted.RunsOnce()
 		wanted.Sealed, wanted.Derived, wanted.Signature = nil, deploy.Spec.Derived, nil
@@ -158,19 +160,6 @@ func picksNone(book *ledger.Ledger, targets api.Targets, retired []string) bool 
 	_, unknownName := book.Fleet().Select(api.Targets{Clusters: targets.Clusters})
 	_, unpicked := book.Fleet().Select(targets)
 	return unknownName == nil && unpicked != nil
-}
-
-// fingerprints tell whether secrets have changed, which their sealed forms cannot.
-// They are keyed, so that a backup of the ledger does not let anyone test guesses.
-func (g *Ground) fingerprints(deploy api.Submission) map[string]digest.Short {
-	if len(deploy.Secrets) == 0 {
-		return nil
-	}
-	prints := map[string]digest.Short{}
-	for name, value := range deploy.Secrets {
-		prints[name] = g.config.Keys.Fingerprint(wire.Encode([]string{deploy.App, name, value}))
-	}
-	return prints
 }
 
 // Claim records which files some apps come from.

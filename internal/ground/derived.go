@@ -79,9 +79,10 @@ func markAdapts(g *Ground, submit ledger.Submit, id digest.Sum, chart inspect.Ch
 		return submit
 	}
 	clusters, _ := g.ledger.Targets(submit.Submission)
-	secrets, warnings := slices.Collect(maps.Keys(submit.Submission.Secrets)), submit.Warnings
+	warnings := submit.Warnings
 	var refusal *api.Error
 	submit = g.derive(submit, clusters, func(cluster string, app *spec.App) {
+		secrets := submit.Submission.SecretNamesOn(cluster)
 		if submit.Submission.ReleaseFor(cluster) != id || !chart.Adapts(*app, secrets) {
 			return
 		}

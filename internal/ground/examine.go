@@ -2,7 +2,6 @@ package ground
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 
 	"lodestar/api"
@@ -27,7 +26,8 @@ func examine(s *saving, next func(error)) {
 	if reuses && unnamed == nil {
 		submission, unnamed = g.ledger.Reuse(submission, clusters)
 	}
-	submit := ledger.Submit{Submission: submission, By: caller.Name, Running: running, Fingerprints: g.fingerprints(submission), RelayOrGround: slices.ContainsFunc(clusters, g.ledger.Fleet().IsRelayOrGround)}
+	submit := ledger.Submit{Submission: submission, By: caller.Name, Running: running, RelayOrGround: slices.ContainsFunc(clusters, g.ledger.Fleet().IsRelayOrGround)}
+	submit.Fingerprints, submit.OwnFingerprints = g.fingerprints(submission, clusters)
 	// The ledger does not check these, since its log may hold deploys from before the rules.
 	submit.Refused = cmp.Or(
 		caller.CheckTargets(submission.App, clusters, submission.Targets.Clusters), unnamed, caller.CheckPrivilege(submission.App, submission.Spec, clusters), g.checkNeeds(caller, submission, peers),
@@ -43,8 +43,8 @@ func examine(s *saving, next func(error)) {
 		next(err)
 		return
 	}
-	if secrets := slices.Collect(maps.Keys(submission.Secrets)); submit.Refused == nil && (submit.Specs != nil || submission.Spec.Derive() != spec.Derived{}) {
-		submit = g.derive(submit, clusters, func(_ string, app *spec.App) { app.Derived = app.Derive(secrets...) })
+	if submit.Refused == nil && (submit.Specs != nil || submission.Spec.Derive() != spec.Derived{}) {
+		submit = g.derive(submit, clusters, func(cluster string, app *spec.App) { app.Derived = app.Derive(submission.SecretNamesOn(cluster)...) })
 	}
 	if submit.Refused == nil {
 		var refusal *api.Error

@@ -47,7 +47,7 @@ func (g *Ground) inspect(submit ledger.Submit, id digest.Sum, done func(ledger.S
 			if !isNew && errors.Is(fault, inspect.ErrUnmeant) {
 				fault = nil
 			}
-			fault = cmp.Or(fault, inspect.Secrets(submit.Submission.Secrets, manifest, chunks))
+			fault = cmp.Or(fault, inspect.Secrets(submit.Submission.Secrets, submit.Submission.ClusterSecrets, manifest, chunks))
 			if fault == nil && isNew {
 				var further []string
 				further, fault = inspect.Meant(submit.Submission.SpecOf(id), manifest, chunks, builtOf(g.config, submit.By, id))

@@ -2,7 +2,6 @@ package ground
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 
 	"lodestar/api"
@@ -85,8 +84,7 @@ func (s *sending) check() ([]string, *api.Error) {
 		cluster, _ := g.ledger.Fleet().Cluster(name)
 		submit.Specs[name] = deploy.Spec.For(name, cluster.Labels)
 	}
-	secrets := slices.Collect(maps.Keys(deploy.Secrets))
-	submit = g.derive(submit, clusters, func(_ string, app *spec.App) { app.Derived = app.Derive(secrets...) })
+	submit = g.derive(submit, clusters, func(cluster string, app *spec.App) { app.Derived = app.Derive(deploy.SecretNamesOn(cluster)...) })
 	submit, refusal = g.approve(submit, clusters, false)
 	s.command.SignedBy = submit.SignedBy
 	return clusters, refusal

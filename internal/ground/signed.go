@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 
 	"lodestar/api"
@@ -31,7 +30,7 @@ func (g *Ground) approve(submit ledger.Submit, clusters []string, reuses bool) (
 	if submission.Spec.Class() == "" && (!submission.Spec.IsFiles() || submission.Signature == nil) {
 		return submit, nil
 	}
-	rules, secrets := g.signingRules(), slices.Collect(maps.Keys(submission.Secrets))
+	rules := g.signingRules()
 	if !rules.Takes(submission.Spec) {
 		return submit, nil
 	}
@@ -47,9 +46,24 @@ func (g *Ground) approve(submit ledger.Submit, clusters []string, reuses bool) (
 	if submission.Hotfix != nil && len(submission.Hotfix.AllReleases()) == 0 {
 		problem, advice = errors.New("no signature covers whatever release a cluster runs"), "Give --hotfix the running release's artifact, and sign with --key; it is not sent again"
 	}
+	leaves, tree := map[string][]digest.Sum{}, signing.Tree{}
+	if !build.Root.IsZero() {
+		if refusal := checkReadsTrees(g.ledger.Fleet(), clusters); refusal != nil {
+			return submit, refusal
+		}
+		var all []digest.Sum
+		for _, cluster := range clusters {
+			leaves[cluster] = signing.Leaves(g.specFor(submission, cluster), submission.SecretNamesOn(cluster), submission.ReleaseFor(cluster), submission.Hotfix.ReleaseFor(cluster))
+			all = append(all, leaves[cluster]...)
+		}
+		tree = signing.NewTree(all)
+	}
 	var refusal *api.Error
 	submit = g.derive(submit, clusters, func(cluster string, app *spec.App) {
-		release, err := submission.ReleaseFor(cluster), problem
+		release, secrets, build, err := submission.ReleaseFor(cluster), submission.SecretNamesOn(cluster), build, problem
+		if !build.Root.IsZero() {
+			build = build.For(tree, leaves[cluster])
+		}
 		if err == nil {
 			err = build.Covers(submission.App, release, *app, secrets)
 		}
@@ -59,7 +73,7 @@ func (g *Ground) approve(submit ledger.Submit, clusters []string, reuses bool) (
 		if err == nil {
 			app.Signature = build.Signature
 		} else if submission.Signature != nil || app.Class() != spec.Upgrades || !g.ledger.HasRun(cluster, submission.App, release) {
-			refusal = unsigned(submission.App, *app, err, advice)
+			refusal = unsigned(submission.App, submission.Spec, err, advice)
 		} else {
 			app.Signature = g.earlierSignature(rules, cluster, release, *app)
 		}

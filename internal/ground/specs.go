@@ -6,9 +6,11 @@ import (
 	"slices"
 
 	"lodestar/api"
+	"lodestar/internal/content/digest"
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/ground/ledger"
 	"lodestar/internal/protocol/spec"
+	"lodestar/internal/protocol/wire"
 )
 
 // resolve gives each target of a deploy its own values. It returns nil if one
@@ -17,15 +19,15 @@ func (g *Ground) resolve(submission api.Submission, clusters []string) (map[stri
 	if refusal := g.checkClock(); refusal != nil {
 		return nil, refusal
 	}
-	if len(submission.Spec.Overrides)+len(submission.Secrets) == 0 && submission.Spec.Privilege() == "" {
+	if !submission.DiffersByCluster() {
 		return nil, nil
 	}
-	if len(submission.Secrets) > 0 {
+	if submission.HasSecrets() {
 		if refusal := cmp.Or(g.checkConfirmed(), g.checkKeys()); refusal != nil {
 			return nil, refusal
 		}
 	}
-	if refusal := checkOverrides(g.ledger, submission); refusal != nil {
+	if refusal := checkOwnValues(g.ledger, submission, clusters); refusal != nil {
 		return nil, refusal
 	}
 	specs := map[string]spec.App{}
@@ -47,8 +49,10 @@ const (
 // in the clear. That takes a key exchange for each secret and target, and so is done off the loop.
 func (g *Ground) seal(submit ledger.Submit, done func(ledger.Submit, error)) {
 	submission, size := submit.Submission, 0
-	for name, value := range submission.Secrets {
-		size += (len(name) + len(value) + sealOverhead) * len(submit.Specs)
+	for cluster := range submit.Specs {
+		for name, value := range submission.SecretsOn(cluster) {
+			size += len(name) + len(value) + sealOverhead
+		}
 	}
 	if size == 0 {
 		done(submit, nil)
@@ -66,7 +70,7 @@ func (g *Ground) seal(submit ledger.Submit, done func(ledger.Submit, error)) {
 	g.loop.Go(func() {
 		for _, name := range names {
 			app := submit.Specs[name]
-			app.Sealed, failure = submission.Secrets.Seal(submission.App, func(label string, secret []byte) ([]byte, error) {
+			app.Sealed, failure = submission.SecretsOn(name).Seal(submission.App, func(label string, secret []byte) ([]byte, error) {
 				return g.config.Keys.Seal(nodes[name], label, secret)
 			})
 			submit.Specs[name] = app
@@ -79,12 +83,58 @@ func (g *Ground) seal(submit ledger.Submit, done func(ledger.Submit, error)) {
 	}, func() { done(submit, failure) })
 }
 
-func checkOverrides(book *ledger.Ledger, submission api.Submission) *api.Error {
+// checkOwnValues refuses a deploy whole if it lacks a value for any target.
+func checkOwnValues(book *ledger.Ledger, submission api.Submission, clusters []string) *api.Error {
 	for _, override := range submission.Spec.Overrides {
 		named, _ := book.SplitRetired(override.Clusters)
 		if _, refusal := book.Fleet().SelectFor(submission.App, api.Targets{Clusters: named}); refusal != nil {
 			return api.Errorf(api.Invalid, "spec.overrides: %v", refusal)
 		}
 	}
+	field := spec.OwnValue(submission.Spec)
+	if field == "" && submission.ClusterSecrets == nil {
+		return nil
+	}
+	if refusal := checkKeepsOwnValues(book.Fleet(), cmp.Or(field, "a secret for each cluster")); refusal != nil {
+		return refusal
+	}
+	for _, name := range clusters {
+		if _, read := submission.ClusterSecrets[name]; !read && submission.ClusterSecrets != nil {
+			return api.Errorf(api.Conflict, "%s is a target, but its own secrets were not read; repeat the deploy", name)
+		}
+		if field == "" {
+			continue
+		}
+		cluster, _ := book.Fleet().Cluster(name)
+		if err := spec.CheckOn(submission.Spec, name, cluster.Labels); err != nil {
+			return api.Errorf(api.Invalid, "on %s: %v", name, err)
+		}
+	}
 	return nil
+}
+
+// fingerprints tell whether secrets have changed, which their sealed forms cannot.
+// They are keyed, so that a backup of the ledger does not let anyone test guesses.
+func (g *Ground) fingerprints(deploy api.Submission, clusters []string) (common ledger.Fingerprints, own map[string]ledger.Fingerprints) {
+	// A cluster's name is among what is hashed, so nothing shows which clusters share a value.
+	of := func(secrets spec.Secrets, where ...string) ledger.Fingerprints {
+		prints := ledger.Fingerprints{}
+		for name, value := range secrets {
+			prints[name] = g.config.Keys.Fingerprint(wire.Encode(append([]string{deploy.App, name, value}, where...)))
+		}
+		return prints
+	}
+	if !deploy.HasSecrets() {
+		return nil, nil
+	}
+	common, own = of(deploy.Secrets), map[string]ledger.Fingerprints{}
+	for _, cluster := range clusters {
+		if secrets := deploy.ClusterSecrets[cluster]; len(secrets) > 0 {
+			own[cluster] = of(secrets, cluster)
+		}
+	}
+	if len(own) > 0 {
+		common[ledger.AllOwn] = digest.Of(wire.Encode(own)).Short()
+	}
+	return common, own
 }

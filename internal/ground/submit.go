@@ -206,10 +206,14 @@ func (g *Ground) requestOf(caller api.Caller, submission api.Submission) ledger.
 func (g *Ground) exactRequestOf(caller api.Caller, submission api.Submission) ledger.Request {
 	submission = asGiven(submission)
 	plain := ledger.NewRequest(caller, submission.RequestID, submission)
-	if len(submission.Secrets) == 0 {
+	if !submission.HasSecrets() {
 		return plain
 	}
-	request := ledger.NewRequest(caller, submission.RequestID, []any{submission, g.config.Keys.Fingerprint(wire.Encode(submission.Secrets))})
+	secrets := wire.Encode(submission.Secrets)
+	if submission.ClusterSecrets != nil {
+		secrets = append(secrets, wire.Encode(submission.ClusterSecrets)...)
+	}
+	request := ledger.NewRequest(caller, submission.RequestID, []any{submission, g.config.Keys.Fingerprint(secrets)})
 	request.Former = plain.Content
 	return request
 }

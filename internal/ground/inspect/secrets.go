@@ -2,6 +2,7 @@ package inspect
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"maps"
@@ -17,9 +18,9 @@ const shortestSecret = 6
 // Secrets refuses a release that has a file with nothing in it but a secret. That
 // is the secret's own file, or a copy, and every replica, backup and machine
 // would keep it in the clear.
-func Secrets(secrets spec.Secrets, manifest *release.Manifest, chunks release.Source) error {
+func Secrets(common spec.Secrets, own spec.ClusterSecrets, manifest *release.Manifest, chunks release.Source) error {
 	const mostAround = len("\ufeff\r\n")
-	found, err := findSecrets(secrets, manifest, chunks, func(value string) int { return len(value) + mostAround })
+	found, err := findSecrets(common, own, manifest, chunks, func(value string) int { return len(value) + mostAround })
 	if err != nil || len(found) == 0 {
 		return err
 	}
@@ -28,30 +29,65 @@ func Secrets(secrets spec.Secrets, manifest *release.Manifest, chunks release.So
 
 // NoteSecrets names the small files that have a secret among other text, such as a .env.
 // Those are not refused, since a secret may also be an ordinary word.
-func NoteSecrets(secrets spec.Secrets, manifest *release.Manifest, chunks release.Source) ([]string, error) {
+func NoteSecrets(common spec.Secrets, own spec.ClusterSecrets, manifest *release.Manifest, chunks release.Source) ([]string, error) {
 	const largestSearched = 64 << 10
-	return findSecrets(secrets, manifest, chunks, func(string) int { return largestSearched })
+	return findSecrets(common, own, manifest, chunks, func(string) int { return largestSearched })
+}
+
+// sought is a secret's value, and what to call it.
+type sought struct {
+	name, value string
+	found       bool
+}
+
+// beginning is what secrets are looked up by, so that a release is read as quickly for a fleet's as for one.
+type beginning [shortestSecret]byte
+
+func (b beginning) slot() uint16 {
+	return uint16(binary.LittleEndian.Uint32(b[:]) * 0x9e3779b1 >> 16)
 }
 
 // findSecrets speaks of the first file that holds each secret, among those up to some size.
-func findSecrets(secrets spec.Secrets, manifest *release.Manifest, chunks release.Source, largest func(value string) int) (found []string, err error) {
-	names := slices.DeleteFunc(slices.Sorted(maps.Keys(secrets)), func(name string) bool { return len(secrets[name]) < shortestSecret })
+func findSecrets(common spec.Secrets, own spec.ClusterSecrets, manifest *release.Manifest, chunks release.Source, largest func(value string) int) (found []string, err error) {
+	byBeginning, begins, sizes := map[beginning][]*sought{}, new([1 << 16]bool), map[[2]int]bool{}
+	add := func(secrets spec.Secrets, whose string) {
+		for _, name := range slices.Sorted(maps.Keys(secrets)) {
+			if value := secrets[name]; len(value) >= shortestSecret {
+				key := beginning([]byte(value))
+				byBeginning[key], begins[key.slot()] = append(byBeginning[key], &sought{name: name + whose, value: value}), true
+				sizes[[2]int{len(value), largest(value)}] = true
+			}
+		}
+	}
+	add(common, "")
+	for _, cluster := range slices.Sorted(maps.Keys(own)) {
+		add(own[cluster], " of "+cluster)
+	}
+	fits := func(size int64) bool {
+		for between := range sizes {
+			if int64(between[0]) <= size && size <= int64(between[1]) {
+				return true
+			}
+		}
+		return false
+	}
 	var content []byte
 	for _, entry := range manifest.Entries() {
-		content = content[:0]
-		for _, name := range slices.Clone(names) {
-			value := secrets[name]
-			if size := entry.Size(); size < int64(len(value)) || size > int64(largest(value)) {
+		if !fits(entry.Size()) {
+			continue
+		}
+		if content, err = appendFile(content[:0], entry, chunks); err != nil {
+			return nil, err
+		}
+		for rest := content; len(rest) >= shortestSecret; rest = rest[1:] {
+			if !begins[beginning(rest).slot()] {
 				continue
 			}
-			if len(content) == 0 {
-				if content, err = appendFile(content, entry, chunks); err != nil {
-					return nil, err
+			for _, secret := range byBeginning[beginning(rest)] {
+				if !secret.found && len(content) <= largest(secret.value) && bytes.HasPrefix(rest, []byte(secret.value)) {
+					secret.found = true
+					found = append(found, fmt.Sprintf("%q holds the secret %s, which would be shipped with the release; keep it outside the artifact", entry.Path, secret.name))
 				}
-			}
-			if bytes.Contains(content, []byte(value)) {
-				found = append(found, fmt.Sprintf("%q holds the secret %s, which would be shipped with the release; keep it outside the artifact", entry.Path, name))
-				names = slices.DeleteFunc(names, func(other string) bool { return other == name })
 			}
 		}
 	}

@@ -217,7 +217,7 @@ func (r repeater) submitOf(repeat *repeat) (Submit, bool) {
 			Action: api.Deploy, App: repeat.app, Targets: api.Targets{Clusters: targets}, Waves: waves, Releases: map[string]digest.Sum{},
 			Version: origin.Version, Spec: origin.Spec, Required: origin.Required, Message: fmt.Sprintf("generation %d again, with its group", origin.Number),
 		},
-		Further: map[digest.Short]Measure{}, Fingerprints: origin.Fingerprints, again: true,
+		Further: map[digest.Short]Measure{}, Fingerprints: origin.Fingerprints, OwnFingerprints: origin.OwnFingerprints, again: true,
 	}
 	if origin.Specs != nil {
 		submit.Specs = map[string]spec.App{}

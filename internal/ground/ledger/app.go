@@ -119,6 +119,8 @@ type Generation struct {
 	// Fingerprints are those of its secrets, by name, and Sources are its submission's.
 	Fingerprints map[string]digest.Short `cbor:"86,keyasint,omitempty"`
 	Sources      map[string]digest.Sum   `cbor:"87,keyasint,omitempty"`
+	// OwnFingerprints are those of the secrets that only one cluster was given.
+	OwnFingerprints map[string]Fingerprints `cbor:"620,keyasint,omitempty"`
 	// Version is a deploy's metadata.version.
 	Version string `cbor:"90,keyasint,omitempty"`
 	// Hotfix is set on the first of a submission's two generations.

@@ -315,7 +315,7 @@ func (l *Ledger) OriginOf(cluster, app string, step Step) Generation {
 	hotfix, _ := l.Generation(app, step.Settings)
 	own, _ := hotfix.SpecOn(cluster).Onto(origin.SpecOn(cluster))
 	origin.Spec, _ = hotfix.Spec.Onto(origin.Spec)
-	origin.Specs, origin.Fingerprints = map[string]spec.App{cluster: own}, hotfix.Fingerprints
+	origin.Specs, origin.Fingerprints, origin.OwnFingerprints = map[string]spec.App{cluster: own}, hotfix.Fingerprints, hotfix.OwnFingerprints
 	return origin
 }
 

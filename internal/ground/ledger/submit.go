@@ -30,6 +30,8 @@ type Submit struct {
 	// Fingerprints becomes Generation.Fingerprints.
 	Fingerprints map[string]digest.Short `cbor:"86,keyasint,omitempty"`
 	Hearing      *Hearing                `cbor:"87,keyasint,omitzero"`
+	// OwnFingerprints becomes Generation.OwnFingerprints.
+	OwnFingerprints map[string]Fingerprints `cbor:"620,keyasint,omitempty"`
 	// By is its caller's name, for the proposer to ask how its releases were uploaded.
 	By string `cbor:"-"`
 	// Warnings and Notes are what the proposer found in the release, for its own answer.
@@ -109,7 +111,7 @@ func (l *Ledger) Draft(caller api.Caller, submit Submit, now int64) (Draft, *api
 		Message: submission.Message, Priority: submission.EffectivePriority(), Required: submission.Required,
 		Abandon: submission.Abandon, Clusters: clusters, Spec: submission.Spec, Specs: submit.Specs, Version: submission.Version,
 		Fingerprints: submit.Fingerprints, Sources: submission.Sources, Reach: reachOf(caller, submission.App),
-		Change: submit.member.change,
+		Change: submit.member.change, OwnFingerprints: submit.OwnFingerprints,
 	}}
 	if draft.Generation.Waves, refusal = l.fleet.draftWaves(submission.App, submission.Waves, clusters); refusal != nil {
 		return Draft{}, refusal

@@ -51,7 +51,7 @@ func changes(cluster string, before, after ledger.Step, from, to ledger.Generati
 		}
 	}
 	sealed := len(from.SpecOn(cluster).Sealed)+len(to.SpecOn(cluster).Sealed) > 0
-	if sealed && before.Origin != after.Origin && maps.Equal(from.Fingerprints, to.Fingerprints) {
+	if sealed && before.Origin != after.Origin && maps.Equal(from.FingerprintsOn(cluster), to.FingerprintsOn(cluster)) {
 		changed = append(changed, "secrets (sealed afresh)")
 	}
 	return changed
@@ -66,8 +66,9 @@ func settingChanges(cluster string, from, to ledger.Generation) (changed []strin
 			changed = append(changed, "env."+name)
 		}
 	}
-	for _, name := range slices.Sorted(maps.Keys(union(from.Fingerprints, to.Fingerprints))) {
-		if from.Fingerprints[name] != to.Fingerprints[name] {
+	oldPrints, newPrints := from.FingerprintsOn(cluster), to.FingerprintsOn(cluster)
+	for _, name := range slices.Sorted(maps.Keys(union(oldPrints, newPrints))) {
+		if oldPrints[name] != newPrints[name] {
 			changed = append(changed, "secrets."+name)
 		}
 	}

@@ -102,7 +102,12 @@ func (v View) Wanted(query api.Query, number uint64) ([]api.Wanted, error) {
 		origin := v.Ledger.OriginOf(cluster, app, step)
 		file := fileOf(app, cluster, step, origin)
 		file.Spec.Overrides = v.seenOverrides(app, file.Spec.Overrides)
-		key := content{file.Text(), fmt.Sprint(origin.Fingerprints)}
+		common := origin.FingerprintsOn(cluster)
+		for name := range origin.OwnFingerprints[cluster] {
+			file.Spec.Secrets[name] = spec.SecretOfEach(name)
+			delete(common, name)
+		}
+		key := content{file.Text(), fmt.Sprint(common)}
 		if groups[key] == nil {
 			groups[key] = &api.Wanted{App: app, Release: step.Release}
 			files[groups[key]] = file

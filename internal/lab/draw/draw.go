@@ -86,6 +86,7 @@ func New(seed uint64) (*Case, error) {
 	drawRegions(c)
 	drawEdits(c)
 	drawGrants(c)
+	drawOwnValues(c)
 	return c, drawBearers(c)
 }
 

@@ -160,8 +160,10 @@ func (r *runtime) flawOf(in *instance, deploy *usage.Given) string {
 	switch {
 	case !r.depot.Intact(in.Release):
 		return "missing or damaged files"
-	case deploy.Settings.Secret != (in.Env[play.SecretEnv] == play.Secret(in.App, deploy.Version)):
+	case deploy.Settings.Secret != (in.Env[play.SecretEnv] == secretOn(deploy, r.cluster)):
 		return "the wrong secret"
+	case in.Spec.Files[ownFile].Text != fileOn(deploy, r.cluster):
+		return "another cluster's file"
 	case (deploy.Settings.Override.Cluster == r.cluster) != (in.Env[overrideEnv] != ""):
 		return "the wrong override"
 	}

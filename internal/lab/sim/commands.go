@@ -277,6 +277,7 @@ func (c *commander) submissionOf(given *usage.Given, id string) api.Submission {
 		given.Needed = c.savedDeploy(usage.Other(given.App), 1)
 	}
 	submission.Spec, submission.Secrets = SpecOf(given)
+	addOwnValues(&submission, given, c.scenario.Fleet.Clusters)
 	submission.ReleaseOf = c.savedDeploy(given.App, given.Back)
 	if !submission.Reuses() {
 		submission.Release = c.catalog.Release(given.App, given.Version)

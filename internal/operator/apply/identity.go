@@ -4,9 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"io"
-	"maps"
 	"os"
-	"slices"
 	"sync"
 
 	"lodestar/internal/content/digest"
@@ -24,8 +22,10 @@ type Identity struct {
 // Identities reads each of a directory's artifacts once at most. It is safe for concurrent use.
 type Identities struct {
 	// claimed has the releases in each app's archives.
-	claimed   map[string]map[string]digest.Sum
-	artifacts map[string]artifact
+	claimed map[string]map[string]digest.Sum
+	// artifacts has an artifact for each name that has been asked for.
+	artifacts *sync.Map
+	read      func(name string) (digest.Sum, error)
 }
 
 type artifact struct {
@@ -35,32 +35,35 @@ type artifact struct {
 
 // Identities takes the way to read an artifact's release.
 func (s Set) Identities(ctx context.Context, read func(ctx context.Context, name string) (digest.Sum, error)) Identities {
-	all := Identities{claimed: map[string]map[string]digest.Sum{}, artifacts: map[string]artifact{}}
+	all := Identities{claimed: map[string]map[string]digest.Sum{}, artifacts: new(sync.Map)}
+	all.read = func(name string) (digest.Sum, error) { return read(ctx, name) }
 	for _, file := range s.dir.Files {
 		// Whoever made a claim may deploy to its clusters, but perhaps to no others.
 		if claim := s.claims[file.Metadata.Name]; len(without(s.picked(file), claim.Clusters)) == 0 {
 			all.claimed[claim.App] = claim.Archives
 		}
-		for _, name := range slices.AppendSeq([]string{file.Spec.Artifact}, maps.Values(file.Spec.Artifacts)) {
-			hash := sync.OnceValue(func() digest.Sum { return hashFile(name) })
-			all.artifacts[name] = artifact{hash, sync.OnceValues(func() (Identity, error) {
-				release, err := read(ctx, name)
-				// A file that changed meanwhile would be claimed to hold what it does not.
-				if hashFile(name) != hash() {
-					return Identity{Release: release}, err
-				}
-				return Identity{Release: release, Archive: hash()}, err
-			})}
-		}
 	}
 	return all
+}
+
+func (i Identities) artifact(name string) artifact {
+	hash := sync.OnceValue(func() digest.Sum { return hashFile(name) })
+	first, _ := i.artifacts.LoadOrStore(name, artifact{hash, sync.OnceValues(func() (Identity, error) {
+		release, err := i.read(name)
+		// A file that changed meanwhile would be claimed to hold what it does not.
+		if hashFile(name) != hash() {
+			return Identity{Release: release}, err
+		}
+		return Identity{Release: release, Archive: hash()}, err
+	})})
+	return first.(artifact)
 }
 
 // Of identifies one of an app's artifacts. An archive that the app's claim knows
 // is not unpacked again. Every byte is hashed, so no change can pass for none.
 // Another app's claim is not believed, since other people may have made it.
 func (i Identities) Of(app, name string) (Identity, error) {
-	artifact := i.artifacts[name]
+	artifact := i.artifact(name)
 	hash := artifact.hash()
 	if release, ok := i.claimed[app][hash.String()]; ok && !hash.IsZero() {
 		return Identity{Release: release, Archive: hash, Claimed: true}, nil

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"runtime"
 	"slices"
 	"sync"
@@ -228,6 +227,9 @@ func (a *applier) compare(ctx context.Context, files []apply.File, set apply.Set
 
 // describe fills in a change's deploy and identities.
 func (a *applier) describe(c *change, identities apply.Identities) error {
+	if err := readClusterSecrets(&c.file.AppFile, api.TargetsOf(c.file.AppFile), a.clusters); err != nil {
+		return err
+	}
 	c.deploy = api.DeployOf(c.file.AppFile)
 	if !c.deploy.Release.IsZero() {
 		return nil
@@ -237,16 +239,18 @@ func (a *applier) describe(c *change, identities apply.Identities) error {
 		c.deploy.Release, c.identities = identity.Release, append(c.identities, identity)
 		return err
 	}
-	if c.file.Spec.Artifact != "" {
+	sources := sourcesOf(c.file.Path, c.file.AppFile)
+	if sources.servesAll() {
 		return identify(c.file.Spec.Artifact)
 	}
 	clusters := slices.DeleteFunc(slices.Clone(a.clusters), func(cluster api.Cluster) bool { return !c.deploy.Targets.Picks(cluster.Name, cluster.Labels) })
-	if len(clusters) == 0 { // any of the artifacts will do for the ground to say why
-		return identify(slices.Min(slices.Collect(maps.Values(c.file.Spec.Artifacts))))
+	if len(clusters) == 0 { // any release will do for the ground to say why
+		c.deploy.Release = digest.Of(nil)
+		return nil
 	}
 	c.deploy.Releases = map[string]digest.Sum{}
 	for _, cluster := range clusters {
-		name, err := sourcesOf(c.file.Path, c.file.AppFile).of(cluster)
+		name, err := sources.of(cluster)
 		if err != nil {
 			return err
 		}

@@ -263,14 +263,17 @@ func divide(members []api.Member) (parts [][]api.Member) {
 	for _, member := range members {
 		deploy, copies := member.Submission, 1
 		encoded, _ := json.Marshal(member)
+		deploy.Spec.Overrides = nil // those and each cluster's own secrets are stored about twice, not once for each cluster
 		settings, _ := json.Marshal([]any{deploy.Spec, deploy.Secrets})
-		if len(deploy.Secrets)+len(deploy.Spec.Overrides) > 0 || deploy.Spec.Privilege() != "" { // each cluster has its own
+		own, _ := json.Marshal([]any{member.Submission.Spec.Overrides, deploy.ClusterSecrets})
+		if member.Submission.DiffersByCluster() {
 			copies += len(deploy.Targets.Clusters)
 		}
-		pairs, bytes, stored = pairs+len(deploy.Targets.Clusters), bytes+len(encoded), stored+copies*len(settings)
+		size := copies*len(settings) + 2*len(own)
+		pairs, bytes, stored = pairs+len(deploy.Targets.Clusters), bytes+len(encoded), stored+size
 		full := pairs > api.MaxChangePairs || bytes > mostBytes || stored > mostStored
 		if parts == nil || full || len(parts[len(parts)-1]) == api.MaxChangeApps {
-			parts, pairs, bytes, stored = append(parts, nil), len(deploy.Targets.Clusters), len(encoded), copies*len(settings)
+			parts, pairs, bytes, stored = append(parts, nil), len(deploy.Targets.Clusters), len(encoded), size
 		}
 		parts[len(parts)-1] = append(parts[len(parts)-1], member)
 	}
@@ -291,6 +294,7 @@ func (a *applier) checkSpread(c *change) error {
 func (a *applier) deployOf(c *change) api.Submission {
 	deploy := api.DeployOf(c.file.AppFile)
 	deploy.Targets, deploy.IfGeneration, deploy.Message, deploy.Priority = api.Targets{Clusters: c.Differing}, &c.Newest, a.message, &a.priority
+	deploy.ClusterSecrets = deploy.ClusterSecrets.Only(c.Differing)
 	unproven := c.Unproven
 	if !a.again {
 		unproven = slices.Concat(unproven, c.Failed)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -38,11 +39,15 @@ type artifactSources struct {
 	notes []string
 	// signed is set if a signature lies beside the app file. It names an archive's release with all its platforms.
 	signed bool
+	// secrets are the names of those that the file gives every cluster, and ownBuild is its OwnBuild.
+	secrets  []string
+	ownBuild string
 }
 
 func sourcesOf(path string, file spec.AppFile) artifactSources {
 	_, unsigned := config.ReadSignature(path)
-	return artifactSources{one: file.Spec.Artifact, byArchitecture: file.Spec.Artifacts, notes: file.Notes, signed: unsigned == nil}
+	return artifactSources{one: file.Spec.Artifact, byArchitecture: file.Spec.Artifacts, notes: file.Notes, signed: unsigned == nil,
+		secrets: slices.Collect(maps.Keys(file.Spec.Secrets)), ownBuild: file.OwnBuild()}
 }
 
 // identify tells one artifact or image from another, at less cost than making its release.
@@ -83,7 +88,27 @@ func architecturesOf(cluster api.Cluster) []string {
 	return cluster.Architectures
 }
 
+// of names a cluster's artifact. If that is its own, it must be there.
 func (s artifactSources) of(cluster api.Cluster) (string, error) {
+	name, err := s.written(cluster)
+	if err != nil || !spec.NamesCluster(name) {
+		return name, err
+	}
+	if name, err = spec.PathOn(name, cluster.Name); err == nil && !strings.HasPrefix(name, spec.RegistryPrefix) {
+		_, err = os.Stat(name)
+	}
+	if err != nil {
+		return "", exit.BadInput.Errorf("%s has no artifact: %w", cluster.Name, err)
+	}
+	return name, nil
+}
+
+// servesAll reports whether every cluster has the same source.
+func (s artifactSources) servesAll() bool { return s.one != "" && !spec.NamesCluster(s.one) }
+
+var errNoRole = api.Errorf(api.Forbidden, "you have no role on those clusters")
+
+func (s artifactSources) written(cluster api.Cluster) (string, error) {
 	switch has := architecturesOf(cluster); {
 	case s.one != "":
 		return s.one, nil
@@ -192,7 +217,7 @@ func (o *artifactOpener) noteProcessors(artifacts api.Artifacts, clusters []api.
 
 // targets lists the clusters, each of which has a source. Where one release will serve all, a nameless one stands for them.
 func (o *artifactOpener) targets(sources artifactSources) ([]api.Cluster, error) {
-	if runtime := o.submission.Spec.Runtime; sources.one != "" && runtime != spec.Container && runtime != spec.Kubernetes {
+	if runtime := o.submission.Spec.Runtime; sources.servesAll() && runtime != spec.Container && runtime != spec.Kubernetes {
 		return []api.Cluster{{}}, nil
 	}
 	clusters, err := o.client.Clusters(o.ctx, o.submission.Targets)
@@ -202,14 +227,14 @@ func (o *artifactOpener) targets(sources artifactSources) ([]api.Cluster, error)
 		}
 	}
 	switch {
-	case sources.one != "" && o.mayBeRepeated(err):
+	case sources.servesAll() && o.mayBeRepeated(err):
 		return []api.Cluster{{}}, nil
 	case err != nil || len(clusters) > 0:
 		return clusters, err
-	case sources.one != "":
+	case sources.servesAll():
 		return []api.Cluster{{}}, nil // the ground refuses the deploy, and audits that
 	}
-	return nil, api.Errorf(api.Forbidden, "you have no role on those clusters")
+	return nil, errNoRole
 }
 
 // mayBeRepeated reports whether it is for the ground to judge a deploy with no target. It may have had some under the same request id.
@@ -262,8 +287,8 @@ func (o *artifactOpener) inspect(artifacts api.Artifacts) error {
 		inspected[artifact.ID()] = true
 		notes, err := inspect.Release(o.submission.Spec, artifact.Manifest, artifact, o.layers)
 		further, unmeant := inspect.Meant(o.submission.Spec, artifact.Manifest, artifact, &artifact.Built)
-		leaks, unread := inspect.NoteSecrets(o.submission.Secrets, artifact.Manifest, artifact)
-		if err = cmp.Or(unmeant, err, unread, inspect.Secrets(o.submission.Secrets, artifact.Manifest, artifact)); err != nil {
+		leaks, unread := inspect.NoteSecrets(o.submission.Secrets, o.submission.ClusterSecrets, artifact.Manifest, artifact)
+		if err = cmp.Or(unmeant, err, unread, inspect.Secrets(o.submission.Secrets, o.submission.ClusterSecrets, artifact.Manifest, artifact)); err != nil {
 			return exit.BadInput.Errorf("%s: %w", o.names[artifact.ID()], err)
 		}
 		for _, note := range slices.Concat(notes, further, leaks) {

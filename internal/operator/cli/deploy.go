@@ -99,13 +99,16 @@ func (o *deployOptions) deploy(cmd *cobra.Command, term *terminal, client *api.C
 	if err != nil && (!mayRepeat || api.KindOf(err) != api.NotFound) {
 		return err
 	}
+	if submission, err = withClusterSecrets(cmd.Context(), client, file, submission); err != nil {
+		return err
+	}
 	deploy, err := prepareDeploy(cmd.Context(), term, client, submission, sources)
 	switch {
 	case err == nil:
 		deploy.submission.Choices = deploy.choices(waves, sources, mayRepeat)
 	case mayRepeat && api.KindOf(err) == api.NotFound:
 		// No target is left to choose an artifact by. The ground knows a repeat by its choices, and can save no such release.
-		deploy = &preparedDeploy{artifactOpener: artifactOpener{ctx: cmd.Context(), term: term, client: client, submission: submission}}
+		deploy = &preparedDeploy{sources: sources, artifactOpener: artifactOpener{ctx: cmd.Context(), term: term, client: client, submission: submission}}
 		choices := deploy.choices(waves, sources, true)
 		if choices.IsZero() {
 			return err
@@ -156,8 +159,9 @@ type preparedDeploy struct {
 	artifactOpener
 	artifacts api.Artifacts
 	// fixes are those of its hotfix, which fix has opened.
-	fixes api.Artifacts
-	fix   artifactOpener
+	fixes   api.Artifacts
+	fix     artifactOpener
+	sources artifactSources
 }
 
 func (d *preparedDeploy) close() {
@@ -169,7 +173,7 @@ func prepareDeploy(ctx context.Context, term *terminal, client *api.Client, subm
 	for _, note := range sources.notes {
 		fmt.Fprintln(term.err, note)
 	}
-	deploy := &preparedDeploy{artifactOpener: artifactOpener{ctx: ctx, term: term, client: client, submission: submission}}
+	deploy := &preparedDeploy{sources: sources, artifactOpener: artifactOpener{ctx: ctx, term: term, client: client, submission: submission}}
 	if submission.Reuses() || !submission.Release.IsZero() {
 		return deploy, nil
 	}

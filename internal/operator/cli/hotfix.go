@@ -56,7 +56,7 @@ func (d *preparedDeploy) openFix(flags hotfixFlags) (err error) {
 	}
 	own := d.submission
 	d.fix = artifactOpener{ctx: d.ctx, term: d.term, client: d.client, submission: api.Submission{
-		Action: api.Deploy, App: own.App, Targets: own.Targets, Spec: own.Spec.WithoutCommands(), Secrets: own.Secrets, RequestID: own.RequestID,
+		Action: api.Deploy, App: own.App, Targets: own.Targets, Spec: own.Spec.WithoutCommands(), Secrets: own.Secrets, ClusterSecrets: own.ClusterSecrets, RequestID: own.RequestID,
 	}}
 	if d.fixes, err = d.fix.open(artifactSources{one: flags.path(), signed: d.signed}); err != nil {
 		return fmt.Errorf("--hotfix takes the word running or an artifact: %w", err)

@@ -111,6 +111,9 @@ func (s *aheadSender) send(ctx context.Context, file apply.File) (api.SentAhead,
 	if _, err := s.client.Ahead(ctx, api.Query{App: deploy.App, Targets: deploy.Targets}); err != nil {
 		return api.SentAhead{}, err
 	}
+	if deploy, err = withClusterSecrets(ctx, s.client, file.AppFile, deploy); err != nil {
+		return api.SentAhead{}, err
+	}
 	prepared, err := prepareDeploy(ctx, s.term, s.client, deploy, sources)
 	if err != nil {
 		return api.SentAhead{}, err
@@ -122,6 +125,7 @@ func (s *aheadSender) send(ctx context.Context, file apply.File) (api.SentAhead,
 			return api.SentAhead{}, err
 		}
 		build.Spec, build.Secrets, build.Signature = deploy.Spec, slices.Sorted(maps.Keys(deploy.Secrets)), prepared.submission.Signature
+		build.ClusterSecrets = deploy.ClusterSecrets
 	}
 	progress, end := progressBar(s.term, "Uploading")
 	defer end()

@@ -43,7 +43,7 @@ func newSign(term *terminal) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			statement, err := key.sign(buildOf(api.DeployOf(file), releases))
+			statement, err := key.sign(buildOf(api.DeployOf(file), releases, slices.Collect(maps.Keys(file.Spec.Secrets))))
 			if err != nil {
 				return err
 			}
@@ -61,14 +61,18 @@ func newSign(term *terminal) *cobra.Command {
 	return command
 }
 
-func buildOf(deploy api.Submission, releases []digest.Sum) signing.Claim {
-	return signing.Claim{Build: new(signing.NewBuild(deploy.App, releases, deploy.Spec, slices.Collect(maps.Keys(deploy.Secrets))))}
+func buildOf(deploy api.Submission, releases []digest.Sum, secrets []string) signing.Claim {
+	return signing.Claim{Build: new(signing.NewBuild(deploy.App, releases, deploy.Spec, secrets))}
 }
 
 // releasesToSign lists each that a deploy of the file may make, for any cluster.
 func releasesToSign(cmd *cobra.Command, path string, file spec.AppFile, artifact string) (releases []digest.Sum, _ error) {
+	file.Spec.Artifact = cmp.Or(artifact, file.Spec.Artifact)
+	if field := file.OwnBuild(); field != "" {
+		return nil, exit.BadInput.Errorf("%s: %s is filled in for each cluster, and signed as filled; sign it as you deploy, with `lodestar deploy --key`", path, field)
+	}
 	sources := slices.Sorted(maps.Values(file.Spec.Artifacts))
-	switch one := cmp.Or(artifact, file.Spec.Artifact); {
+	switch one := file.Spec.Artifact; {
 	case one != "":
 		sources = []string{one}
 	case !file.Spec.Release.IsZero():
@@ -118,17 +122,27 @@ func (d *preparedDeploy) sign(path string, key signingKey) error {
 	}
 	var statement signing.Statement
 	if key.path() != "" && !d.submission.Reuses() {
-		releases := []digest.Sum{d.submission.Release}
-		for _, artifact := range d.artifacts {
-			releases = append(releases, artifact.ID())
+		var claim signing.Claim
+		if claim, err = d.toSign(); err == nil {
+			statement, err = key.sign(claim)
 		}
-		for _, artifact := range d.fixes {
-			releases = append(releases, artifact.ID())
-		}
-		statement, err = key.sign(buildOf(d.submission, slices.DeleteFunc(releases, digest.Sum.IsZero)))
 	} else if statement, err = config.ReadSignature(path); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
 	d.submission.Signature = wire.Encode(statement)
 	return err
+}
+
+func (d *preparedDeploy) toSign() (signing.Claim, error) {
+	if d.sources.ownBuild != "" || spec.NamesCluster(d.sources.one) {
+		return d.treeToSign()
+	}
+	releases := []digest.Sum{d.submission.Release}
+	for _, artifact := range d.artifacts {
+		releases = append(releases, artifact.ID())
+	}
+	for _, artifact := range d.fixes {
+		releases = append(releases, artifact.ID())
+	}
+	return buildOf(d.submission, slices.DeleteFunc(releases, digest.Sum.IsZero), d.sources.secrets), nil
 }

@@ -24,12 +24,12 @@ var appKeys = map[string]string{
 	"spec.targets.waves": "Such as `[{ring: test}, {kind: ship}]`: the labels of the targets that go first, in order.",
 	"spec.required":      "`true`: this generation is never skipped.",
 	"spec.secrets": "Variables that only the cluster can read, each `{file: PATH}` or `{env: NAME}`. 16 KiB in all.\n\n" +
-		"A file loses its last line ending. A release that has a file with just a secret of six or more bytes in it is refused.",
+		"`$(LODESTAR_CLUSTER)` in a path stands for each target's name. A file loses its last line ending. A release that has a file with just a secret of six or more bytes in it is refused.",
 	"spec.runtime": "`process` (the default), `container` or `kubernetes`.",
 	"spec.command": "A list, run in the release's directory with no shell. Write `./name` for a file of the release.\n\n" +
 		"One that is missing, is not executable or has a CRLF `#!` line is refused. For a container, it replaces the image's entrypoint and command. " +
 		"If it exits with 0 within 90 s, as a daemon does, the processes that it left are the instance, until one fails or all have ended.",
-	"spec.env":      "Variables, which viewers can read.",
+	"spec.env":      "Variables, which viewers can read.\n\n`$(LODESTAR_LABEL_KEY)` stands for the cluster's label `key`, as it is when the app is deployed.",
 	"spec.replicas": "Instances on each cluster, or `all`; default 1. With fewer machines, fewer run.",
 
 	"spec.health": "One check. With none, staying up is healthy.\n\n" +
@@ -83,7 +83,7 @@ var appKeys = map[string]string{
 	"spec.needs":             "`[db]`: begin only once `db` has run here, and under `apply` as the same files describe it. `{db: 4}` also asks for generation 4 or later.\n\nA failed generation does not count. An app that was never deployed is refused.",
 	"spec.uses":              "Up to 8 apps of kind `Files`, each read-only in `$LODESTAR_USES_NAME`.\n\nIt needs them too, and a new generation of one replaces its instances.",
 	"spec.discover":          "Apps whose addresses it is given, with no waiting. It may list itself.",
-	"spec.overrides":         "Values for some `clusters` or `labels`, applied in order. `env` adds to the app's; `replicas`, `machines` and `resources` replace, also by an empty value such as `{}`.",
+	"spec.overrides":         "Values for some `clusters` or `labels`, applied in order. `env`, `secrets` and `files` add to the app's; `replicas`, `machines`, `resources` and `devices` replace, also by an empty value such as `{}`.",
 	"spec.user": "Who a container runs as: `NAME`, `UID` or `USER:GROUP`.\n\n" +
 		"By default it is the image's user, but `nobody`, or the agent's `appUser`, in place of root. Write `root` for root: another name for user 0 is refused. " +
 		"If the user changes, the old instance is without its data directory while a hook runs.",

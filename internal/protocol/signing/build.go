@@ -10,7 +10,10 @@ import (
 	"lodestar/internal/protocol/wire"
 )
 
-var errUnsigned = errors.New("it is not signed")
+var (
+	errUnsigned    = errors.New("it is not signed")
+	errOtherValues = errors.New("its signature is of other releases or settings")
+)
 
 // Build is some releases of an app, and the way to run them. It leaves out where they run, how many
 // times and with what resources, and the values of secrets, which a public hash would let anyone guess.
@@ -23,6 +26,8 @@ type Build struct {
 	Varying map[string][]digest.Sum `cbor:"4,keyasint,omitempty"`
 	// Layers say which of those values go together. Without any, all do.
 	Layers []Layer `cbor:"780,keyasint,omitempty"`
+	// Root is that of a Tree, in place of all but App.
+	Root digest.Sum `cbor:"620,keyasint,omitzero"`
 }
 
 // NewBuild takes a spec as its file has it, and the names of its secrets.
@@ -82,6 +87,8 @@ func secretsOf(app spec.App) []string { return slices.Collect(maps.Keys(app.Seal
 type approval struct {
 	Build Statement  `cbor:"1,keyasint"`
 	Grant *Statement `cbor:"2,keyasint,omitempty"`
+	// Paths lead to the Root of a Tree.
+	Paths [][]digest.Sum `cbor:"620,keyasint,omitempty"`
 }
 
 // Approved is a Build that a good key has signed.
@@ -90,6 +97,7 @@ type Approved struct {
 	By Signer
 	// Signature is for each spec that it Covers.
 	Signature []byte
+	approval  approval
 }
 
 // OpenBuild takes a Statement in its wire form, or nothing.
@@ -119,7 +127,7 @@ func (r Rules) approve(statement Statement) (Approved, error) {
 	if grant, granted := r.grants[string(by.Key)]; granted {
 		signature.Grant = &grant
 	}
-	return Approved{Build: *claim.Build, By: by, Signature: wire.Encode(signature)}, nil
+	return Approved{Build: *claim.Build, By: by, Signature: wire.Encode(signature), approval: signature}, nil
 }
 
 // Check refuses a version, as its cluster runs it, that needs a signature and lacks a good one. Ask it of Files only for a privileged user.
@@ -138,5 +146,6 @@ func (r Rules) Check(name string, release digest.Sum, app spec.App) error {
 	if err != nil {
 		return err
 	}
+	build.approval = approved
 	return build.Covers(name, release, app, secretsOf(app))
 }

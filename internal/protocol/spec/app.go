@@ -106,6 +106,11 @@ type Override struct {
 	// AnyMachine and NoResources replace the app's Machines and Resources by nothing. A file says that with an empty value.
 	AnyMachine  bool `cbor:"470,keyasint,omitempty" yaml:"-" json:"anyMachine,omitempty"`
 	NoResources bool `cbor:"471,keyasint,omitempty" yaml:"-" json:"noResources,omitempty"`
+	// Files add to the app's. Devices replace them unless it is nil.
+	Files   map[string]File `cbor:"620,keyasint,omitempty" yaml:"files" json:"files,omitempty"`
+	Devices []string        `cbor:"621,keyasint,omitzero" yaml:"devices" json:"devices,omitzero"`
+	// Secrets add to the file's. Only its reader has them: see AppFile.ReadClusterSecrets.
+	Secrets map[string]SecretSource `cbor:"-" yaml:"secrets" json:"-"`
 }
 
 // SectionGiven implements yamlfile.Sectioned.
@@ -121,12 +126,21 @@ func (o *Override) SectionGiven(key string) {
 // Empties reports whether it replaces some value by nothing.
 func (o Override) Empties() bool { return o.AnyMachine || o.NoResources }
 
-// For is the app as one cluster runs it. Later overrides beat earlier ones.
+// For is the app as one cluster runs it. Later overrides beat earlier ones. CheckOn says whether that is whole.
 func (a App) For(cluster string, labels map[string]string) App {
+	resolved, _ := withLabels(overridden(a, cluster, labels), labels)
+	return resolved
+}
+
+func (o Override) picks(cluster string, labels map[string]string) bool {
+	return (len(o.Clusters) == 0 || slices.Contains(o.Clusters, cluster)) && Selects(o.Labels, labels)
+}
+
+func overridden(a App, cluster string, labels map[string]string) App {
 	overrides := a.Overrides
 	a.Overrides = nil
 	for _, o := range overrides {
-		if (len(o.Clusters) == 0 || slices.Contains(o.Clusters, cluster)) && Selects(o.Labels, labels) {
+		if o.picks(cluster, labels) {
 			a = a.with(o)
 		}
 	}
@@ -143,6 +157,13 @@ func (a App) with(o Override) App {
 	}
 	if len(o.Machines) > 0 || o.AnyMachine {
 		a.Machines = o.Machines
+	}
+	if len(o.Files) > 0 {
+		a.Files = maps.Collect(maps.All(a.Files))
+		maps.Copy(a.Files, o.Files)
+	}
+	if o.Devices != nil {
+		a.Devices = append([]string(nil), o.Devices...)
 	}
 	return a
 }

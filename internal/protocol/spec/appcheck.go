@@ -31,8 +31,8 @@ func CheckAppName(name string) error {
 
 // Validate returns the app's first mistake, naming its field.
 func (a App) Validate() error {
-	if size := len(wire.Encode(a)); size > MaxAppSize {
-		return yamlfile.Field("spec", "it takes %d bytes and the limit is %d; put large values in the artifact", size, MaxAppSize)
+	if err := checkSize(a); err != nil {
+		return err
 	}
 	if a.Team != "" && CheckAppName(a.Team) != nil {
 		return yamlfile.Field("spec.team", "%q must be a short name of lower-case letters, digits and hyphens", a.Team)
@@ -41,6 +41,21 @@ func (a App) Validate() error {
 		if err := check(); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// checkSize leaves out the overrides' files, since no cluster is sent another's.
+func checkSize(a App) error {
+	if size := len(wire.Encode(a)); size > maxWithOverrides {
+		return yamlfile.Field("spec", "it takes %d bytes and the limit is %d, or %d with the overrides' files; put large values in the artifact", size, MaxAppSize, maxWithOverrides)
+	}
+	a.Overrides = slices.Clone(a.Overrides)
+	for i := range a.Overrides {
+		a.Overrides[i].Files = nil
+	}
+	if size := len(wire.Encode(a)); size > MaxAppSize {
+		return yamlfile.Field("spec", "it takes %d bytes and the limit is %d; put large values in the artifact", size, MaxAppSize)
 	}
 	return nil
 }

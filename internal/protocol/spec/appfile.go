@@ -1,8 +1,8 @@
 package spec
 
 import (
-	"cmp"
 	"fmt"
+	"iter"
 	"maps"
 	"slices"
 	"strings"
@@ -16,10 +16,11 @@ import (
 
 // Limits on an app. A spec travels whole in every intent, so it must be small.
 const (
-	MaxAppSize     = 32 << 10
-	MaxReplicas    = 10_000
-	longestAppName = 63
-	maxDuration    = Duration(7 * 24 * time.Hour)
+	MaxAppSize       = 32 << 10
+	maxWithOverrides = 1 << 20
+	MaxReplicas      = 10_000
+	longestAppName   = 63
+	maxDuration      = Duration(7 * 24 * time.Hour)
 )
 
 const (
@@ -52,6 +53,9 @@ type AppFile struct {
 	} `yaml:"spec"`
 	// Secrets are the values that ReadApp found for Spec.Secrets.
 	Secrets Secrets `yaml:"-"`
+	// ClusterSecrets are those that ReadClusterSecrets found. It is nil if all clusters have the same.
+	ClusterSecrets ClusterSecrets `yaml:"-"`
+	readSecret     func(SecretSource) (string, error)
 	// Sources are the paths that ReadApp found in the file.
 	Sources []string `yaml:"-"`
 	// Notes are what ReadApp found that may be a mistake.
@@ -79,13 +83,28 @@ func (f AppFile) NamesRelease() bool {
 	return f.Spec.Artifact != "" || len(f.Spec.Artifacts) > 0 || !f.Spec.Release.IsZero()
 }
 
-func (f AppFile) sources(path string) []string {
-	paths := slices.AppendSeq([]string{f.Spec.Artifact}, maps.Values(f.Spec.Artifacts))
-	for _, file := range f.Spec.Files {
-		paths = append(paths, Beside(path, file.Source))
+// layers yields the file's own files and secrets, and then each override's, with the key that holds them.
+func (f AppFile) layers() iter.Seq2[string, Override] {
+	return func(yield func(string, Override) bool) {
+		more := yield("spec", Override{Files: f.Spec.Files, Secrets: f.Spec.Secrets})
+		for i := 0; more && i < len(f.Spec.Overrides); i++ {
+			more = yield(fmt.Sprintf("spec.overrides[%d]", i), f.Spec.Overrides[i])
+		}
 	}
-	for _, secret := range f.Spec.Secrets {
-		paths = append(paths, Beside(path, secret.File))
+}
+
+func (f AppFile) sources(path string) []string {
+	var paths []string
+	for _, artifact := range slices.AppendSeq([]string{f.Spec.Artifact}, maps.Values(f.Spec.Artifacts)) {
+		paths = append(paths, pathsOnAny(artifact)...)
+	}
+	for _, layer := range f.layers() {
+		for _, file := range layer.Files {
+			paths = append(paths, Beside(path, file.Source))
+		}
+		for _, secret := range layer.Secrets {
+			paths = append(paths, pathsOnAny(Beside(path, secret.File))...)
+		}
 	}
 	return slices.DeleteFunc(paths, func(path string) bool { return path == "" })
 }
@@ -109,13 +128,18 @@ func readApp(path string, readSecret func(SecretSource, string) (string, error))
 	for architecture, artifact := range file.Spec.Artifacts {
 		file.Spec.Artifacts[architecture] = artifactBeside(path, artifact)
 	}
-	file.Sources, file.Notes = file.sources(path), noteModes(path, file.Spec.Files)
-	if err := cmp.Or(readFiles(path, file.Spec.Files), file.Validate()); err != nil {
+	file.Sources = file.sources(path)
+	for field, layer := range file.layers() {
+		file.Notes = append(file.Notes, noteModes(path, layer.Files)...)
+		if err := readFiles(path, field, layer.Files); err != nil {
+			return AppFile{}, source.Locate(err)
+		}
+	}
+	if err := file.Validate(); err != nil {
 		return AppFile{}, source.Locate(err)
 	}
-	if file.Secrets, err = readSecrets(path, file.Spec.Secrets, readSecret); err == nil {
-		err = file.Secrets.Validate(file.Spec.App)
-	}
+	file.readSecret = func(secret SecretSource) (string, error) { return readSecret(secret, path) }
+	err = file.readCommonSecrets()
 	return file, source.Locate(err)
 }
 
@@ -127,7 +151,16 @@ func ParseApp(name string, text []byte) (AppFile, error) {
 	if err != nil {
 		return file, err
 	}
-	return file, source.Locate(refuseSources(file.Spec.Files))
+	for field, layer := range file.layers() {
+		if err := refuseSources(field, layer.Files); err != nil {
+			return file, source.Locate(err)
+		}
+	}
+	// Whoever gives the values by hand would give every cluster the same.
+	if _, fields := file.ownSecrets(func(Override) bool { return true }); len(fields) > 0 {
+		return file, source.Locate(yamlfile.Field(slices.Min(slices.Collect(maps.Values(fields))), "only the command line can read each cluster's own secrets"))
+	}
+	return file, nil
 }
 
 // NewAppFile is a file that sets nothing.

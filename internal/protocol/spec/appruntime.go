@@ -2,6 +2,7 @@ package spec
 
 import (
 	"regexp"
+	"slices"
 	"strings"
 
 	"lodestar/internal/platform/yamlfile"
@@ -35,7 +36,7 @@ func (a App) Privilege() string {
 		return "a container's root is its machine's root"
 	case len(a.Volumes) > 0:
 		return "a volume can be any of its machine's files"
-	case len(a.Devices) > 0:
+	case len(a.Devices) > 0, slices.ContainsFunc(a.Overrides, func(o Override) bool { return len(o.Devices) > 0 }):
 		return "a device can be its machine's disk"
 	case len(a.Capabilities) > 0:
 		return "a capability is a part of its machine's root"

@@ -40,12 +40,12 @@ func noteModes(appFile string, files map[string]File) (notes []string) {
 }
 
 // readFiles gives each file that has a source its text.
-func readFiles(appFile string, files map[string]File) error {
+func readFiles(appFile, field string, files map[string]File) error {
 	for _, name := range slices.Sorted(maps.Keys(files)) {
 		if source := files[name].Source; source != "" {
 			text, err := readText(Beside(appFile, source))
 			if err != nil {
-				return yamlfile.Field("spec.files."+name, "%v", err)
+				return yamlfile.Field(field+".files."+name, "%v", err)
 			}
 			files[name] = File{Text: text}
 		}
@@ -67,10 +67,10 @@ func readText(path string) (string, error) {
 }
 
 // refuseSources is for an app file whose neighbours cannot be read.
-func refuseSources(files map[string]File) error {
+func refuseSources(field string, files map[string]File) error {
 	for _, name := range slices.Sorted(maps.Keys(files)) {
 		if files[name].Source != "" {
-			return yamlfile.Field("spec.files."+name, "only the command line can read %s; give its content under text", files[name].Source)
+			return yamlfile.Field(field+".files."+name, "only the command line can read %s; give its content under text", files[name].Source)
 		}
 	}
 	return nil

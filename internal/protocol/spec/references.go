@@ -14,20 +14,27 @@ type referrer struct {
 	field, text string
 	// variable is set for a value of env.
 	variable string
+	isFile   bool
 }
 
 func (a App) referrers() (all []referrer) {
 	ofEnv := func(field string, env map[string]string) {
 		for _, name := range slices.Sorted(maps.Keys(env)) {
-			all = append(all, referrer{field + name, env[name], name})
+			all = append(all, referrer{field: field + name, text: env[name], variable: name})
 		}
 	}
 	ofEnv("spec.env.", a.Env)
 	for i, override := range a.Overrides {
 		ofEnv(fmt.Sprintf("spec.overrides[%d].env.", i), override.Env)
 	}
-	for _, name := range slices.Sorted(maps.Keys(a.Files)) {
-		all = append(all, referrer{field: "spec.files." + name, text: a.Files[name].Text})
+	ofFiles := func(field string, files map[string]File) {
+		for _, name := range slices.Sorted(maps.Keys(files)) {
+			all = append(all, referrer{field: field + name, text: files[name].Text, isFile: true})
+		}
+	}
+	ofFiles("spec.files.", a.Files)
+	for i, override := range a.Overrides {
+		ofFiles(fmt.Sprintf("spec.overrides[%d].files.", i), override.Files)
 	}
 	commands := map[string][]string{"spec.command": a.Command, "spec.hooks.beforeRollout": a.Hooks.BeforeRollout, "spec.health.exec": a.Health.Exec, "spec.restore.command": a.Restore.Command}
 	for _, field := range slices.Sorted(maps.Keys(commands)) {
@@ -49,7 +56,7 @@ func (r referrer) names() (names []string) {
 // given lists the variables that Lodestar may set for the app, on any cluster.
 func (a App) given() []string {
 	names := append(slices.Clone(reservedEnv), gpu.Variable())
-	if len(a.Files) > 0 {
+	if len(a.Files) > 0 || slices.ContainsFunc(a.Overrides, func(o Override) bool { return len(o.Files) > 0 }) {
 		names = append(names, FilesVariable)
 	}
 	if len(a.Outbox) > 0 {
@@ -102,6 +109,11 @@ func (a App) checkReferences(secrets Secrets) error {
 func (a App) checkReference(r referrer, name string, known []string) error {
 	if _, found := slices.BinarySearch(known, name); found {
 		return nil
+	}
+	if isLabel(a, name) && r.variable != "" {
+		return nil
+	} else if isLabel(a, name) {
+		return yamlfile.Field(r.field, "a label may stand only in env; set a variable to $(%s) there, and refer to that", name)
 	}
 	// An empty list of devices is of use: it hides them from an app that reserves none.
 	if strings.HasPrefix(name, devicePrefix) && !slices.ContainsFunc(known, func(other string) bool { return isSlipFor(name, other) }) {
@@ -163,7 +175,7 @@ func checkExpansion(referrers []referrer, secrets Secrets) error {
 	filled := func(r referrer) int {
 		size := len(r.text)
 		for _, name := range r.names() {
-			if strings.HasPrefix(r.field, "spec.files.") || r.variable != "" || isOwnVariable(name) { // a command has only those
+			if r.isFile || r.variable != "" || isOwnVariable(name) { // a command has only those
 				size = min(size+sizeOf(name), MaxExpansion+1)
 			}
 		}

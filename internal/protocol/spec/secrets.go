@@ -31,17 +31,6 @@ func (*SecretSource) UnmarshalText([]byte) error { return errNoSource }
 
 var errNoSource = errors.New("expected {file: PATH} or {env: VARIABLE}")
 
-func readSecrets(appFile string, sources map[string]SecretSource, read func(SecretSource, string) (string, error)) (Secrets, error) {
-	secrets := Secrets{}
-	for _, name := range slices.Sorted(maps.Keys(sources)) {
-		var err error
-		if secrets[name], err = read(sources[name], appFile); err != nil {
-			return nil, yamlfile.Field("spec.secrets."+name, "%v", err)
-		}
-	}
-	return secrets, nil
-}
-
 func (s SecretSource) read(appFile string) (string, error) {
 	if (s.File == "") == (s.Env == "") {
 		return "", errNoSource
@@ -62,8 +51,24 @@ func (s SecretSource) read(appFile string) (string, error) {
 }
 
 // Validate returns the first mistake in an app's secrets, or in its references, which may name them. It never quotes a value.
-func (s Secrets) Validate(app App) error {
+func (s Secrets) Validate(app App) error { return ClusterSecrets{}.Validate(s, app) }
+
+func (s Secrets) checkValues() error {
 	size := 0
+	for _, name := range slices.Sorted(maps.Keys(s)) {
+		path := "spec.secrets." + name
+		size += len(name) + len(s[name])
+		if size > MaxSecretsSize {
+			return yamlfile.Field(path, "the secrets take more than %d bytes", MaxSecretsSize)
+		}
+		if hasNUL(s[name]) || !utf8.ValidString(s[name]) {
+			return yamlfile.Field(path, "the value is not text; encode it, for example in base64")
+		}
+	}
+	return nil
+}
+
+func (s Secrets) checkNames(app App) error {
 	for _, name := range slices.Sorted(maps.Keys(s)) {
 		path := "spec.secrets." + name
 		if err := checkEnvName(path, name); err != nil {
@@ -72,13 +77,6 @@ func (s Secrets) Validate(app App) error {
 		inOverride := slices.ContainsFunc(app.Overrides, func(o Override) bool { _, ok := o.Env[name]; return ok })
 		if _, inEnv := app.Env[name]; inEnv || inOverride {
 			return yamlfile.Field(path, "it is under env too")
-		}
-		size += len(name) + len(s[name])
-		if size > MaxSecretsSize {
-			return yamlfile.Field(path, "the secrets take more than %d bytes", MaxSecretsSize)
-		}
-		if hasNUL(s[name]) || !utf8.ValidString(s[name]) {
-			return yamlfile.Field(path, "the value is not text; encode it, for example in base64")
 		}
 	}
 	return app.checkReferences(s)
