@@ -71,7 +71,7 @@ The last three fixes, of undone commits, came after the fault run and the cases,
 |---|---|
 | 92200245 | An instance has another model than status names. **Mended:** the right files ran, but "it keeps release ..." was withheld while a replica lacked a machine, since the ground takes a note there for the cause. From level 4 it is shown, with a code that says it is none (`TestAUserThatLacksAMachineStillSaysWhichFilesItKeeps`) |
 | 92201329 | An instance restarted under a hold |
-| 92200593 | A generation began outside its window. **The checker's:** it knew that an app which is down after a loss waits for no window, but not that silent keepers count as one. Mended |
+| 92200593 | A generation began outside its window. **The stated limit** that seed 41900589 shows: all machines were off for 13 minutes, the ground gave the site a new epoch, and an app that is down then waits for no window. An excuse in the checker hid that saved case too, and was taken out |
 | 92201449 | A generation began in a freeze. **The checker's:** a cancellation went back to a deploy with `--break-freeze` that had yet to begin, and rightly kept its leave. Mended |
 | 92201204, 92201712 | An operation was refused within the quota. **The checker was wrong, and is mended.** Each was a rollback of the first release that a site had begun since its install or removal, as the crew's hold had kept the one before from running. The ground rightly had nothing to return to |
 | 92200539 | A stateful replica started without its data. **The checker's:** a `retire` had moved it, and the site then lost every disk and answered for the request's repeat. The checker took that answer's time for the first |

@@ -99,14 +99,8 @@ func (p *placement) checkWindows() {
 	for _, in := range only(p.intents, func(in *intent) bool { return in.Verb == Deploy && in.settings.Window && !p.breaksFreeze(in) }) {
 		after, by := p.beganBetween(in)
 		shut := by != Never && after/WindowPeriod == by/WindowPeriod && after%WindowPeriod >= WindowLength
-		if shut && !p.skewedBy(by) && !p.mayHaveForgotten(0, by) && !downInRebuilding(p, in, after, by) {
+		if shut && !p.skewedBy(by) && !p.mayHaveForgotten(0, by) {
 			p.broke(score.Ordered, by, "generation %d began outside its window", in.Generation)
 		}
 	}
-}
-
-// downInRebuilding reports whether nothing of the app served, and silent keepers had left the cluster unable to tell whether a generation had begun.
-func downInRebuilding(p *placement, in *intent, after, by time.Duration) bool {
-	serves := func(process *Process) bool { return !process.Once && process.Good <= after && by <= process.To }
-	return p.mayHaveRebuiltSince(in, by) && !slices.ContainsFunc(p.processes, serves)
 }

@@ -24,14 +24,6 @@ func TestTheCalendarsRulesFindWhatIsPlantedForThem(t *testing.T) {
 		shown(l)
 		l.Given[0].BreakFreeze, l.Given[1].Verb, l.Given[1].Targets[0].Restores = true, usage.Cancel, 1
 	}
-	// All the machines are silent for an hour, so the ground gives the cluster a new epoch. Version 1 serves throughout.
-	rebuilt := func(l *usage.Log) {
-		l.Given[1].Settings.Window, l.Looks[cluster][1].Report.Epoch = true, 4
-		for machine := range 3 {
-			strike(l, scenario.Partition, machine, hour+hour/4)
-			l.Faults[machine].For = hour
-		}
-	}
 	for i, test := range []struct {
 		finding string
 		plant   func(l *usage.Log)
@@ -44,7 +36,6 @@ func TestTheCalendarsRulesFindWhatIsPlantedForThem(t *testing.T) {
 		{"generation 2 began outside its window", func(l *usage.Log) { l.Given[1].Settings.Window = true }},
 		{"", func(l *usage.Log) { l.Given[0].Settings.Window = true }},
 		{"generation 2 began during freeze 1", cancelled},
-		{"generation 2 began outside its window", rebuilt},
 		{"restarted it during a freeze", func(l *usage.Log) {
 			freeze(l)
 			give(l, usage.Command{At: 3 * hour, Verb: usage.Restart}).Request = 1
