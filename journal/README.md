@@ -77,6 +77,7 @@ To learn the design, begin with [custody](custody-by-state.md), [scheduling](sch
 - [How hard to try, and how large it will be](effort-and-guesses.md)
 - [Choosing an effort](choosing-an-effort.md)
 - [True prices of an effort](true-prices.md)
+- [Fewer bytes in first installs](first-installs.md)
 - [Building on every computer](builders.md)
 - [Builders add up](builders-add-up.md)
 - [One large program on every core](large-programs.md)

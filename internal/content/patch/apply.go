@@ -364,6 +364,8 @@ func (a *applier) build(n *node) (err error) {
 		n.size = n.blob.Size()
 		if a.innerSize.Add(n.size) > a.innerLimit {
 			return scratch.ErrFull
+		} else if n.needsCuts {
+			return n.cut()
 		}
 	}
 	return nil
@@ -402,7 +404,8 @@ func (a *applier) splice(n *node, runs []run) error {
 
 // view returns an extent as a blob that any goroutine may read.
 func (a *applier) view(e extent) (scratch.Blob, error) {
-	if !e.node.isFile() {
+	// Views of the target's views could nest without end.
+	if !e.node.isFile() && (e.count == 0 || !e.node.inTarget()) {
 		return a.blobOf(e), nil
 	}
 	return a.keep(a.blobOf(e))

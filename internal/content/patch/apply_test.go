@@ -59,6 +59,20 @@ func TestStoredPatchesStillApply(t *testing.T) {
 			t.Errorf("format %d no longer gives its target: %v", v, err)
 		}
 	}
+	// This is a first install of jars, as one stream each, and of a program, through LZMA.
+	const install, installed = "testdata/format4/install", "testdata/format4/install.id"
+	var s store
+	if *update {
+		target := s.add(t, denseInstall(t))
+		patch, _ := s.ship(t, target, MakeOptions{Effort: Quick})
+		patchtest.Must(t, os.WriteFile(install, patch, 0o644), os.WriteFile(installed, []byte(target.ID().String()), 0o644))
+	}
+	patch, err1 := os.ReadFile(install)
+	want, err2 := os.ReadFile(installed)
+	patchtest.Must(t, err1, err2)
+	if got, err := Apply(t.Context(), bytes.NewReader(patch), nil, &s, release.Discard, ApplyOptions{}); err != nil || got.ID().String() != string(want) {
+		t.Errorf("the first install no longer gives its target: %v", err)
+	}
 }
 
 type fixture struct {
@@ -177,6 +191,8 @@ func FuzzApply(f *testing.F) {
 	f.Add(unchanged)
 	first, _ := fixture.ship(f, fixture.target, MakeOptions{Base: fixture.base, Version: version.First})
 	f.Add(first)
+	jars, _ := fixture.ship(f, fixture.add(f, Files{"app.jar": patchtest.Zip(f, classes(1, 3))}), MakeOptions{})
+	f.Add(jars)
 	f.Fuzz(func(t *testing.T, patch []byte) {
 		err := fixture.apply(t, patch, ApplyOptions{MaxSize: 1 << 20})
 		if err != nil && !errors.Is(err, ErrMalformed) && !errors.Is(err, ErrVersion) && !errors.Is(err, ErrBase) {

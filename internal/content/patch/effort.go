@@ -14,7 +14,7 @@ const (
 	Best Effort = iota
 	// Fast is for a contact that is about to open.
 	Fast
-	// Quick is Best for a small change. Of a large one, most goes through zstd.
+	// Quick is Best for a small change. Of a large one, most goes through zstd, or from version.Fourth LZMA if it is all new.
 	Quick
 	// Rough predicts addresses, but its edits and new bytes go through zstd. From version.Third it uses the swift coder.
 	Rough
@@ -46,6 +46,10 @@ func (m *maker) deltaOptions(part, whole int64) delta.Options {
 // unitOptions are for one of some units whose targets take total bytes.
 func (m *maker) unitOptions(u *unit, total int64) delta.Options {
 	o := m.deltaOptions(int64(u.targetSize), total)
+	// LZMA for all of a unit beats the strong coder for up to two thirds of it, and zstd for the rest.
+	if m.effort == Quick && m.version >= version.Fourth && u.sourceSize == 0 && o.Modelled < u.targetSize/3*2 {
+		o.Rough, o.Dense = true, true
+	}
 	// A unit has the cores to itself so far as it has the work, or the memory.
 	o.Cores = max(int(8*int64(u.targetSize)/max(total, 1)), u.size()/(9<<20))
 	if m.version >= version.Second {

@@ -27,6 +27,8 @@ type forest struct {
 	tempDir string
 	// failure is nil in Make, which reads an archive too often to do so in place. See fail.
 	failure *atomic.Pointer[error]
+	// solid has the target's zips opened as container.Solid.
+	solid bool
 }
 
 // yielding is a source whose readers pause for urgent work. That covers the stages which only stream, such as inflating.
@@ -128,6 +130,8 @@ func (f *forest) open(n *node, recipes bool) error {
 	format, err := f.sniff(n)
 	if format == container.None {
 		return err
+	} else if format == container.Zip && f.solid && n.inTarget() {
+		format = container.Solid
 	}
 	data := f.blobOf(extent{node: n})
 	if n.isFile() && format == container.Tar && f.failure != nil && n.size >= inPlaceFrom {

@@ -113,6 +113,13 @@ func (n *node) root() *node {
 
 func (n *node) inTarget() bool { return n.root().index == 0 }
 
+func (n *node) inSolid() bool { return n.parent.format == container.Solid }
+
+// mayRepeat reports whether a node may copy chunks from an earlier one of the target. Jars that bundle the same library have them in common.
+func (n *node) mayRepeat(from *node) bool {
+	return n.isFile() && from.isFile() || n.inSolid() && from.inSolid() && n != from
+}
+
 func (n *node) newPart(index int) *node { return &node{parent: n, index: index, depth: n.depth + 1} }
 
 // fileList is the regular files among a release's entries.

@@ -257,7 +257,7 @@ func (p *planCoder) checkRun(n *node, r *run) {
 	case r.first < 0 || r.from == nil && (!r.fresh || r.count > 0):
 		p.fail("has a run from nowhere")
 	case r.from == nil:
-	case r.from.inTarget() && (r.fresh || !n.isFile() || !r.from.isFile()):
+	case r.from.inTarget() && (r.fresh || !n.mayRepeat(r.from)):
 		p.fail("copies what it cannot")
 	case r.count > 0:
 		r.from.needsCuts = true

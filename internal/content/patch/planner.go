@@ -78,7 +78,7 @@ func (m *maker) plan(v *survey) error {
 		} else {
 			p.splice(l.node, partner)
 		}
-		if l.isFile() {
+		if l.isFile() || l.inSolid() {
 			p.addChunks(l.node, 0, len(l.chunks))
 		}
 		for i := range l.runs {
@@ -281,7 +281,7 @@ func (p *planner) splice(n, partner *node) {
 			return place{partner, at[min(k, len(at)-1)]}, true
 		}
 		at, ok := p.chunks[n.chunks[i].Sum]
-		return at, ok && (n.isFile() || !at.node.inTarget())
+		return at, ok && (!at.node.inTarget() || n.mayRepeat(at.node))
 	}
 	for i := 0; i < len(n.chunks); {
 		start := i

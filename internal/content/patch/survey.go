@@ -1,11 +1,13 @@
 package patch
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"slices"
 
 	"lodestar/internal/content/digest"
 	"lodestar/internal/content/patch/container"
+	"lodestar/internal/content/patch/version"
 	"lodestar/internal/content/release"
 )
 
@@ -134,14 +136,42 @@ func (m *maker) differences(v *survey, targets, bases []*node) (changed, vanishe
 			vanished = append(vanished, n)
 		}
 	}
-	if m.effort == Raw {
-		return nil, nil
+	files := len(changed) > 0 && changed[0].isFile()
+	if files {
+		// A member needs a node of its own only to be compared with another.
+		m.solid = m.version >= version.Fourth && 64*totalSize(vanished) < totalSize(changed)
 	}
-	// In a hurry, what has next to nothing to be compared with goes as it is.
-	if m.effort.hurried() && len(changed) > 0 && changed[0].isFile() && 16*totalSize(vanished) < totalSize(changed) {
+	switch {
+	case files && m.solid && m.effort >= Rough:
+		return m.newZips(v, changed), nil
+	case m.effort == Raw:
 		return nil, nil
+	case files && m.effort.hurried() && 16*totalSize(vanished) < totalSize(changed):
+		return nil, nil // In a hurry, what has next to nothing to be compared with goes as it is.
 	}
 	return changed, vanished
+}
+
+// newZips picks the files that the two quickest efforts open in a first install. Opening one
+// halves it, at ten times the work. Raw takes a small share: the largest, which gain the most, but at least four, since any one may gain nothing.
+func (m *maker) newZips(v *survey, files []*node) []*node {
+	const least, rawShare = 64 << 10, 25
+	zips := slices.DeleteFunc(files, func(n *node) bool {
+		return n.size < least || !container.NamesZip(n.name) || v.missing(n.chunks) < n.size-n.size/8
+	})
+	if m.effort != Raw {
+		return zips
+	}
+	slices.SortStableFunc(zips, func(a, b *node) int { return cmp.Compare(b.size, a.size) })
+	share := totalSize(zips) / rawShare
+	left := share
+	return slices.DeleteFunc(zips, func(n *node) bool {
+		fits := n.size <= min(left, share/4)
+		if fits {
+			left -= n.size
+		}
+		return !fits
+	})
 }
 
 func totalSize(nodes []*node) (size int64) {

@@ -94,9 +94,7 @@ func newPatchMake(term *terminal) *cobra.Command {
 	// Keeps an image's digests. Off because a Node.js upgrade with gzip layers took 3,891,549 bytes in place of
 	// 8,540; use it where the result is pulled or verified by digest. See journal/inflated-images.md.
 	cmd.Flags().BoolVar(&exact, "exact", false, "keep images' compressed layers bit for bit, for a larger patch")
-	// Format 4 made PyTorch's library with --swift in a quarter of the processor time. Off because release 3.1
-	// cannot apply it; use it for a program of over 200 MB. See journal/large-programs.md.
-	cmd.Flags().Uint8Var(&format, "format", uint8(version.Third), "the patch format; release 2.0 reads up to 2, and 3.1 up to 3")
+	cmd.Flags().Uint8Var(&format, "format", patch.Version, "the patch format; release 2.0 reads up to 2, and 3.1 up to 3")
 	return cmd
 }
 

@@ -98,7 +98,7 @@ func TestPatchesOfTheFirstFormatPassBothWaysWithTheFirstRelease(t *testing.T) {
 			}
 		}
 	}
-	for format, flags := range map[string][]string{"2": {"--format", "2"}, "3": nil} {
+	for format, flags := range map[string][]string{"2": {"--format", "2"}, "3": {"--format", "3"}, "4": nil} {
 		succeeds(current(append([]string{"patch", "make", at("old.tar"), at("new.tar"), at("later")}, flags...)...))
 		if why, ok := released("patch", "apply", at("old.tar"), at("later"), at("refused")); ok || !strings.Contains(why, "has format "+format) {
 			t.Errorf("the released program met format %s with: %s", format, why)

@@ -75,6 +75,8 @@ var (
 		depot.Rough: {price{.04, 0}, price{.01, 0}, 0, 0, 1.75, 0},
 		depot.Raw:   {price{.015, 0}, price{.004, 0}, 0, 0, 2.15, 0},
 	}
+	// A first install of more than denseInstall goes through LZMA at the quick effort, where the site can read that.
+	dense = tariff{make: price{.32, 0}, apply: price{.025, 0}, far: 1.33}
 	// These stand in where a site cannot read the swift coder.
 	slowRough = tariff{price{.11, 6}, price{.05, 2}, 4, 2.9, 2.9, 0}
 	chunks    = tariff{price{.017, 0}, price{.005, 0}, 0, 0, 2.15, 0}
@@ -88,8 +90,8 @@ const (
 	mb = 1e6
 	// Programs compress to this share at worst, so no patch of them is larger.
 	compressed = 0.32
-	// At the quick effort, a first install of more than quickInstall MB goes wholly through zstd.
-	quickInstall = 64
+	// At the quick effort, a first install of more than so many MB goes wholly through zstd, or through LZMA.
+	quickInstall, denseInstall = 64, 48
 	// alikeSaves is the share of what resembles another app's bytes that need not be sent.
 	alikeSaves = 0.8
 	// unopened is the share of an archive's changed chunks that an upgrade sends if it does not open it.
@@ -122,7 +124,7 @@ func Of(order depot.Order, work depot.Work) Cost {
 	return c.beside(programs(order, plain, 0))
 }
 
-// newArchives prices those of a first install of some MB. Only the two slowest efforts open them.
+// newArchives prices those of a first install of some MB. Below version.Fourth, only the two slowest efforts open them.
 func newArchives(order depot.Order, work depot.Work, install float64) Cost {
 	const inflation = 2.5
 	changed, guess := float64(work.Changed)/mb, float64(work.Guess)/mb
@@ -130,6 +132,12 @@ func newArchives(order depot.Order, work depot.Work, install float64) Cost {
 	switch {
 	case order.Effort == depot.Best:
 		return installs[depot.Best].cost(inflation*changed, guess/2, guess/2)
+	case order.Effort == depot.Quick && readsDense(order) && install+(inflation-1)*changed > denseInstall:
+		return tariff{make: price{1, 0}, apply: price{.16, 0}}.cost(changed, 0, .66*guess)
+	case order.Effort == depot.Rough && readsDense(order):
+		return tariff{make: price{.16, 0}, apply: price{.1, 0}}.cost(changed, 0, min(.87*guess, .91*changed))
+	case order.Effort == depot.Raw && readsDense(order):
+		return tariff{make: price{.014, 0}, apply: price{.007, 0}}.cost(changed, 0, .9*changed)
 	case order.Effort == depot.Quick && install <= quickInstall:
 		return opening.cost(changed, 0, .75*guess)
 	case order.Effort == depot.Quick:
@@ -187,6 +195,8 @@ func tariffOf(order depot.Order, changed float64) tariff {
 		return chunks
 	case install && order.Effort == depot.Rough && !swift:
 		return tariff{make: installs[depot.Fast].make, apply: installs[depot.Fast].apply, far: installs[depot.Fast].far}
+	case install && order.Effort == depot.Quick && readsDense(order) && changed > denseInstall:
+		return dense
 	case install && order.Effort == depot.Quick && changed > quickInstall:
 		return tariff{make: price{.12, 0}, apply: installs[depot.Fast].apply, far: 1.7}
 	case install:
@@ -236,3 +246,7 @@ func Weights(order depot.Order, work depot.Work) Cost {
 }
 
 func readsSwift(order depot.Order) bool { return cmp.Or(order.Format, version.Newest) >= version.Third }
+
+func readsDense(order depot.Order) bool {
+	return cmp.Or(order.Format, version.Newest) >= version.Fourth
+}

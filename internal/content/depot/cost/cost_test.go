@@ -72,7 +72,7 @@ func all(kind makeup.Kind, changed, guess int64) depot.Work {
 
 // These rows are of Spark's jars and RoBERTa's weights.
 func TestArchivesAndFloatsHavePricesOfTheirOwn(t *testing.T) {
-	upgrade := depot.Order{Base: digest.Sum{1}}
+	upgrade, third := depot.Order{Base: digest.Sum{1}}, depot.Order{Format: version.Third}
 	jars, spark := all(makeup.Archives, 42_399_360, 29_574_959), all(makeup.Archives, 490_997_987, 339_085_372)
 	sparkUpgrade, weights := all(makeup.Archives, 35_366_528, 321_975), all(makeup.Floats, 96e6, 80e6)
 	for _, c := range []struct {
@@ -81,8 +81,9 @@ func TestArchivesAndFloatsHavePricesOfTheirOwn(t *testing.T) {
 		work            depot.Work
 		make, apply, mb float64
 	}{
-		{depot.Order{}, depot.Quick, jars, 27, 10, 22}, {depot.Order{}, depot.Fast, jars, .47, .21, 39},
-		{depot.Order{}, depot.Rough, spark, 12.7, 1.7, 446},
+		{third, depot.Quick, jars, 27, 10, 22}, {depot.Order{}, depot.Fast, jars, .47, .21, 39},
+		{third, depot.Rough, spark, 12.7, 1.7, 446},
+		{depot.Order{}, depot.Quick, spark, 500, 80, 223}, {depot.Order{}, depot.Rough, spark, 85, 52, 293}, {depot.Order{}, depot.Raw, spark, 7.7, 3.4, 442},
 		{upgrade, depot.Best, sparkUpgrade, 39, 26, .26}, {upgrade, depot.Fast, sparkUpgrade, 26, 18, .5}, {upgrade, depot.Rough, sparkUpgrade, 11, 8.6, .67},
 		{depot.Order{}, depot.Best, weights, 10.7, 5.4, 79.6},
 	} {

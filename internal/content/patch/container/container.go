@@ -48,14 +48,19 @@ const (
 	// Embedded is an ELF file with zlib or gzip streams among its constants.
 	Embedded
 	Bitcode // LLVM's
+	// Solid is a zip whose small members are one part. Sniff calls it a Zip.
+	Solid
 )
 
 // Last is the highest Format that a version of patch may hold.
 func Last(v version.Number) Format {
-	if v < version.Second {
+	switch {
+	case v < version.Second:
 		return ELF
+	case v < version.Fourth:
+		return Bitcode
 	}
-	return Bitcode
+	return Solid
 }
 
 // The parts of every format that holds compressed streams start with these.
@@ -131,7 +136,9 @@ func (o Opener) Open(f Format, data scratch.Blob) (parts []Part, err error) {
 	case Gzip:
 		parts, err = o.openGzip(data)
 	case Zip:
-		parts, err = o.openZip(data)
+		parts, err = o.openZip(data, sumAll)
+	case Solid:
+		parts, err = o.openSolid(data)
 	case Tar:
 		parts, err = o.openTar(data)
 	case ELF:
@@ -167,7 +174,14 @@ func (c Closer) Close(ctx context.Context, w io.Writer, f Format, parts []scratc
 	case f == Gzip && len(parts) == 3:
 		err = closeGzip(w, parts)
 	case f == Zip && len(parts) >= 1:
-		err = closeZip(w, buffered(parts[0]), parts[1:])
+		err = closeZip(w, buffered(parts[0]), len(parts)-1, func(entries []zipEntry) error {
+			for i := range entries {
+				entries[i].data = parts[1+i]
+			}
+			return sumAll(entries)
+		})
+	case f == Solid && len(parts) >= solidParts:
+		err = c.closeSolid(ctx, w, parts)
 	case f == Tar && len(parts) >= 2:
 		err = closeTar(w, buffered(parts[0]), parts[1:])
 	case f == ELF && len(parts) == 3:

@@ -124,6 +124,7 @@ func FuzzWhatOpensCloses(f *testing.F) {
 	for format, data := range samples(f, 1, 200) {
 		f.Add(uint8(format), data)
 	}
+	f.Add(uint8(Solid), samples(f, 1, 200)[Zip])
 	f.Add(uint8(ELF), patchtest.Library(f, 1))
 	f.Add(uint8(Embedded), patchtest.Embed(f, patchtest.Library(f, 1), patchtest.Text(1, 3000)))
 	for _, data := range smallImages(f) {

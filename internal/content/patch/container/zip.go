@@ -69,35 +69,49 @@ func (e *zipEntry) toggleCentral(offset int64) {
 	xor32(e.central[centralOffset:], uint32(offset))
 }
 
-// sumAll computes the entries' sums. Those of data that will not inflate stay zero.
+// sumAll computes the entries' sums.
 func sumAll(entries []zipEntry) error {
-	const maxRatio = 256
+	return eachBatch(len(entries), 64, func(from, to int) error {
+		for i := from; i < to; i++ {
+			if err := entries[i].sum(); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// eachBatch shares out a count of entries among the cores.
+func eachBatch(count, size int, visit func(from, to int) error) error {
 	var group errgroup.Group
 	group.SetLimit(cores.Count())
-	for batch := range slices.Chunk(entries, 64) {
-		group.Go(offheap.Guarded(func() error {
-			for i := range batch {
-				e, sum := &batch[i], crc32.NewIEEE()
-				text := &countingWriter{w: sum}
-				var err error
-				if e.deflated() {
-					_, err = deflate.Unpack(text, nil, scratch.Reader(e.data), maxRatio*e.data.Size())
-				} else {
-					err = scratch.Copy(text, e.data)
-				}
-				if errors.Is(err, deflate.ErrStream) {
-					continue
-				} else if err != nil {
-					return err
-				}
-				le.PutUint32(e.sums[0:], sum.Sum32())
-				le.PutUint32(e.sums[4:], uint32(e.data.Size()))
-				le.PutUint32(e.sums[8:], uint32(text.n))
-			}
-			return nil
-		}))
+	for from := 0; from < count; from += size {
+		group.Go(offheap.Guarded(func() error { return visit(from, min(from+size, count)) }))
 	}
 	return group.Wait()
+}
+
+// sum computes the entry's sums. Those of data that will not inflate stay zero.
+func (e *zipEntry) sum() (err error) {
+	const maxRatio = 256
+	sum := crc32.NewIEEE()
+	text := &countingWriter{w: sum}
+	if e.deflated() {
+		_, err = deflate.Unpack(text, nil, scratch.Reader(e.data), maxRatio*e.data.Size())
+	} else {
+		err = scratch.Copy(text, e.data)
+	}
+	if errors.Is(err, deflate.ErrStream) {
+		return nil
+	}
+	e.setSums(sum.Sum32(), e.data.Size(), text.n)
+	return err
+}
+
+func (e *zipEntry) setSums(crc uint32, packed, size int64) {
+	le.PutUint32(e.sums[0:], crc)
+	le.PutUint32(e.sums[4:], uint32(packed))
+	le.PutUint32(e.sums[8:], uint32(size))
 }
 
 type countingWriter struct {
@@ -182,7 +196,8 @@ func toggleEnd(tail []byte, size, offset int64) {
 	}
 }
 
-func (o Opener) openZip(data scratch.Blob) ([]Part, error) {
+// openZip leaves it to sum to fill in the entries' sums.
+func (o Opener) openZip(data scratch.Blob, sum func([]zipEntry) error) ([]Part, error) {
 	start, end, origin, err := findDirectory(o.Version, data)
 	if err != nil {
 		return nil, err
@@ -212,7 +227,7 @@ func (o Opener) openZip(data scratch.Blob) ([]Part, error) {
 	if err := errors.Join(err1, err2); err != nil {
 		return nil, err
 	}
-	if err := sumAll(entries); err != nil {
+	if err := sum(entries); err != nil {
 		return nil, err
 	}
 
@@ -232,12 +247,13 @@ func (o Opener) openZip(data scratch.Blob) ([]Part, error) {
 	return parts, err
 }
 
-func closeZip(out io.Writer, skeleton *bufio.Reader, members []scratch.Blob) error {
+// closeZip leaves it to fill to give the entries their data and their sums.
+func closeZip(out io.Writer, skeleton *bufio.Reader, count int, fill func([]zipEntry) error) error {
 	origin, err := readNumber(skeleton, 1<<40)
 	if err != nil {
 		return err
 	}
-	entries, held := make([]zipEntry, len(members)), 0
+	entries, held := make([]zipEntry, count), 0
 	for i := range entries {
 		e := &entries[i]
 		for _, field := range []*[]byte{&e.gap, &e.central, &e.local, &e.descriptor} {
@@ -246,14 +262,15 @@ func closeZip(out io.Writer, skeleton *bufio.Reader, members []scratch.Blob) err
 			}
 			held += len(*field)
 		}
-		e.data = members[i]
 		if len(e.central) < centralSize || held > 4*maxDirectory {
 			return ErrUnsuitable
 		}
 	}
 	gap, err1 := readField(skeleton)
 	tail, err2 := readField(skeleton)
-	if err := errors.Join(err1, err2, sumAll(entries)); err != nil {
+	if err := errors.Join(err1, err2); err != nil {
+		return err
+	} else if err := fill(entries); err != nil {
 		return err
 	}
 

@@ -135,55 +135,61 @@ func mergeLengths(counts []int32, limit int) []uint8 {
 }
 
 // huffmanHeap is a binary heap of nodes from index 1. The shallower of two equal weights is the less.
-type huffmanHeap struct {
-	nodes []int16
-	keys  [2 * literalSymbols]int64 // weight × 256 + height
-}
+type huffmanHeap []huffmanNode
 
-func (h *huffmanHeap) sink(i int) {
-	node := h.nodes[i]
-	for child := 2 * i; child < len(h.nodes); i, child = child, 2*child {
-		if child+1 < len(h.nodes) && h.keys[h.nodes[child+1]] <= h.keys[h.nodes[child]] {
-			child++
+// A huffmanNode is a weight, then eight bits of height, then nodeBits of a number that no comparison looks at.
+type huffmanNode int64
+
+const (
+	nodeBits   = 16
+	nodeMask   = 1<<nodeBits - 1
+	heightMask = 255 << nodeBits
+)
+
+func (h huffmanHeap) sink(i int) {
+	node := h[i]
+	for child := 2 * i; child < len(h); i, child = child, 2*child {
+		if child+1 < len(h) {
+			child += 1 + int(((h[child]|nodeMask)-h[child+1])>>63) // no branch, since it is as good as random
 		}
-		if h.keys[node] <= h.keys[h.nodes[child]] {
+		if node <= h[child]|nodeMask {
 			break
 		}
-		h.nodes[i] = h.nodes[child]
+		h[i] = h[child]
 	}
-	h.nodes[i] = node
+	h[i] = node
 }
 
 // heapLengths is Huffman's algorithm with zlib's ties, and its repair of codes that come out too long.
 func heapLengths(counts []int32, limit int) []uint8 {
-	h := huffmanHeap{nodes: make([]int16, 1, len(counts)+1)}
+	h := make(huffmanHeap, 1, literalSymbols+1)
 	highest := -1
 	for symbol, n := range counts {
 		if n > 0 {
-			h.nodes, h.keys[symbol], highest = append(h.nodes, int16(symbol)), int64(n)<<8, symbol
+			h, highest = append(h, huffmanNode(n)<<(8+nodeBits)|huffmanNode(symbol)), symbol
 		}
 	}
-	for len(h.nodes) < 3 { // a code needs two symbols
+	for len(h) < 3 { // a code needs two symbols
 		spare := 0
 		if highest < 2 {
 			highest++
 			spare = highest
 		}
-		h.nodes, h.keys[spare] = append(h.nodes, int16(spare)), 1<<8
+		h = append(h, 1<<(8+nodeBits)|huffmanNode(spare))
 	}
-	for i := (len(h.nodes) - 1) / 2; i >= 1; i-- {
+	for i := (len(h) - 1) / 2; i >= 1; i-- {
 		h.sink(i)
 	}
 	var parents [2 * literalSymbols]int16
-	joined := make([]int16, 0, 2*len(h.nodes)) // lightest first
-	for parent := int16(len(counts)); len(h.nodes) > 2; parent++ {
-		a := h.nodes[1]
-		h.nodes[1], h.nodes = h.nodes[len(h.nodes)-1], h.nodes[:len(h.nodes)-1]
+	joined := make([]int16, 0, 2*literalSymbols) // lightest first
+	for parent := int16(len(counts)); len(h) > 2; parent++ {
+		a := h[1]
+		h[1], h = h[len(h)-1], h[:len(h)-1]
 		h.sink(1)
-		b := h.nodes[1]
-		joined, parents[a], parents[b] = append(joined, a, b), parent, parent
-		h.keys[parent] = h.keys[a]&^255 + h.keys[b]&^255 + max(h.keys[a]&255, h.keys[b]&255) + 1
-		h.nodes[1] = parent
+		b := h[1]
+		joined, parents[a&nodeMask], parents[b&nodeMask] = append(joined, int16(a), int16(b)), parent, parent
+		const below = heightMask | nodeMask
+		h[1] = a&^below + b&^below + max(a&heightMask, b&heightMask) + 1<<nodeBits + huffmanNode(parent)
 		h.sink(1)
 	}
 

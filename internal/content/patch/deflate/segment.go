@@ -99,7 +99,9 @@ func (s *segment) identify() (best int, corrections []byte) {
 			}
 		}
 	}
-	if !whole {
+	if sampleEnd == len(s.data) {
+		return best, bestSample
+	} else if !whole {
 		corrections = s.corrections(&writers[best], len(s.data))
 	}
 	return best, corrections

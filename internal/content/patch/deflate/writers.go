@@ -2,6 +2,7 @@ package deflate
 
 import (
 	"encoding/binary"
+	"math"
 	"sync"
 
 	"lodestar/internal/content/patch/match"
@@ -76,7 +77,11 @@ func (w *writer) parse(tokens []token, t text, end int) []token {
 	s := searchers.Get().(*searcher)
 	defer searchers.Put(s)
 	s.writer, s.text, s.least = *w, t, minMatch
-	clear(s.head[:1<<[...]int{zlib: 15, zlibWide: 16, goFlate: 17}[w.family]])
+	s.origin = s.used
+	if s.origin > math.MaxInt32/2 {
+		s.head, s.origin = [len(s.head)]int32{}, 0
+	}
+	s.used = s.origin + len(t.data)
 	if w.family == goFlate {
 		s.least = 4
 	}
@@ -88,13 +93,15 @@ func (w *writer) parse(tokens []token, t text, end int) []token {
 	return s.parseLazy(tokens, t.start, end)
 }
 
-// searcher finds matches through chains of positions that share a hash. Both tables hold positions plus one.
+// searcher finds matches through chains of positions that share a hash. Both tables hold positions plus one, plus origin.
 type searcher struct {
 	writer
 	text
-	least    int // the shortest match
-	head     [1 << 17]int32
-	previous [windowSize]int32
+	least int // the shortest match
+	// origin is above all that earlier texts left in the tables. Clearing those would take longer than to parse a jar's member.
+	origin, used int
+	head         [1 << 17]int32
+	previous     [windowSize]int32
 }
 
 var searchers = sync.Pool{New: func() any { return new(searcher) }}
@@ -116,11 +123,19 @@ func (s *searcher) insert(at int) int {
 		hash = (uint32(b[0])<<12 ^ uint32(b[1])<<6 ^ uint32(b[2])) & 0xffff
 	}
 	last := s.head[hash]
-	s.head[hash], s.previous[uint(at)%windowSize] = int32(at+1), last
-	return int(last) - 1
+	s.head[hash], s.previous[uint(at)%windowSize] = int32(s.origin+at+1), last
+	return int(last) - s.origin - 1
 }
 
 func (s *searcher) insertAll(from, to int) {
+	if s.family == zlib && to+2 <= len(s.data) && from < to {
+		hash, first := uint32(s.data[from])<<5^uint32(s.data[from+1]), s.origin+from+1
+		for i, b := range s.data[from+2 : to+2] {
+			hash = (hash<<5 ^ uint32(b)) & 0x7fff
+			s.head[hash], s.previous[uint(from+i)%windowSize] = int32(first+i), s.head[hash]
+		}
+		return
+	}
 	for at := from; at < to; at++ {
 		s.insert(at)
 	}
@@ -139,7 +154,7 @@ func (s *searcher) search(at, end, candidate, beat int) token {
 	} else if beat >= s.good {
 		tries >>= 2
 	}
-	data := s.data
+	data, first := s.data, s.origin+1
 	ahead := data[at:min(at+maxMatch, end)]
 	best, longest := literal, max(beat, s.least-1)
 	if candidate < firstFloor || longest >= len(ahead) {
@@ -158,7 +173,7 @@ func (s *searcher) search(at, end, candidate, beat int) token {
 				tail = binary.LittleEndian.Uint16(ahead[longest-1:])
 			}
 		}
-		next := int(s.previous[uint(candidate)%windowSize]) - 1
+		next := int(s.previous[uint(candidate)%windowSize]) - first
 		tries--
 		if tries == 0 || next < floor || next >= candidate {
 			break

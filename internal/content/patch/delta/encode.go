@@ -11,10 +11,12 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"lodestar/internal/content/patch/derive"
+	"lodestar/internal/content/patch/lzma"
 	"lodestar/internal/content/patch/match"
 	"lodestar/internal/content/patch/mix"
 	"lodestar/internal/content/patch/offheap"
 	"lodestar/internal/content/patch/version"
+	"lodestar/internal/platform/cores"
 )
 
 const (
@@ -39,6 +41,8 @@ type Options struct {
 	Thorough bool
 	// Rough uses the swift coder. Where that cannot be, it searches sparsely, and keeps nearly all edits from the models.
 	Rough bool
+	// Dense has the swift coder use LZMA, and not zstd. It needs version.Fourth.
+	Dense bool
 	// Raw takes executables for any other bytes, and floats too unless it uses the swift coder.
 	Raw bool
 	// Modelled is how many new bytes may go through the slow, strong coder. The rest go through zstd.
@@ -58,6 +62,8 @@ func EncodeDemand(sourceSize, targetSize int, o Options) (tables, bulk int) {
 	}
 	if o.Raw {
 		return models, 2 * size
+	} else if o.Dense {
+		return min(targetSize/streamBlock+1, cores.Count()) * min(lzma.CompressMemory, 1<<20+24*targetSize), 2*size + size/2
 	}
 	// The search is over before the models are made. It works on a copy, beside the source's addresses.
 	return max(match.Demand(size, o.stride(size)), models), 2*size + size/2

@@ -9,7 +9,9 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
+	"lodestar/internal/content/patch/lzma"
 	"lodestar/internal/content/patch/offheap"
+	"lodestar/internal/content/patch/version"
 	"lodestar/internal/platform/cursor"
 )
 
@@ -28,8 +30,9 @@ const (
 	streamCount
 )
 
-// streamBlock is how much of a stream is one zstd frame, and so one core's work.
-const streamBlock = 8 << 20
+// streamBlock is how much of a stream is one frame, and so one core's work. A frame is
+// zstd's, or from version.Fourth a block of package lzma, which its first byte tells.
+const streamBlock = lzma.MaxBlock
 
 type streams [streamCount][]byte
 
@@ -60,13 +63,12 @@ func (s *streams) blocks() (blocks []block) {
 
 // write gives the length of each stream, the length of each block's frame, and the frames. A block
 // that does not shrink stands for its frame. It returns what each stream took.
-func (s *streams) write(w io.Writer, arena *offheap.Arena, level zstd.EncoderLevel, pause func()) (sizes [streamCount]int, err error) {
+func (s *streams) write(w io.Writer, pack func(raw []byte) (frame []byte, err error)) (sizes [streamCount]int, err error) {
 	blocks := s.blocks()
 	errs := make([]error, len(blocks))
 	offheap.Each(len(blocks), func(i int) {
-		pause()
 		b := &blocks[i]
-		b.frame, errs[i] = compress(arena, b.raw, level)
+		b.frame, errs[i] = pack(b.raw)
 		if len(b.frame) >= len(b.raw) {
 			b.frame = b.raw
 		}
@@ -94,7 +96,7 @@ var decompressor = sync.OnceValue(func() *zstd.Decoder {
 })
 
 // readStreams takes no more than room, beside target. Literals as long as that go straight there.
-func readStreams(code []byte, arena *offheap.Arena, room int, target []byte, pause func()) (s streams, err error) {
+func readStreams(v version.Number, code []byte, arena *offheap.Arena, room int, target []byte, pause func()) (s streams, err error) {
 	in := cursor.Over(code)
 	for stream := range s {
 		switch size := in.Count(math.MaxInt32); {
@@ -123,13 +125,36 @@ func readStreams(code []byte, arena *offheap.Arena, room int, target []byte, pau
 		raw := blocks[i].raw
 		if len(blocks[i].frame) == len(raw) {
 			copy(raw, blocks[i].frame)
-		} else if out, err := decompressor().DecodeAll(blocks[i].frame, raw[:0]); err != nil || len(out) != len(raw) {
+		} else if !unpack(v, raw, blocks[i].frame) {
 			errs[i] = ErrMalformed
-		} else if &out[0] != &raw[0] {
-			copy(raw, out)
 		}
 	})
 	return s, errors.Join(errs...)
+}
+
+// unpack reports whether a frame fills raw exactly.
+func unpack(v version.Number, raw, frame []byte) bool {
+	if v >= version.Fourth && len(frame) > 0 && frame[0] == 0 {
+		return lzma.Decompress(raw, frame)
+	}
+	out, err := decompressor().DecodeAll(frame, raw[:0])
+	if err != nil || len(out) != len(raw) {
+		return false
+	} else if &out[0] != &raw[0] {
+		copy(raw, out)
+	}
+	return true
+}
+
+// allRandom reports whether every sample of a block looks random. LZMA would only enlarge that, and slowly.
+func allRandom(raw []byte) bool {
+	const sample, every = 4 << 10, 64 << 10
+	for at := 0; at < len(raw); at += every {
+		if !LooksRandom(raw[at:min(at+sample, len(raw))]) {
+			return false
+		}
+	}
+	return true
 }
 
 // numbers reads a stream of varints. After one that is missing or out of range, it has failed for good.

@@ -11,6 +11,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"lodestar/internal/content/patch/exe"
+	"lodestar/internal/content/patch/lzma"
 	"lodestar/internal/content/patch/match"
 	"lodestar/internal/content/patch/offheap"
 	"lodestar/internal/content/patch/version"
@@ -93,7 +94,14 @@ func encodeSwift(ctx context.Context, w io.Writer, u Unit, o Options) ([]Cost, e
 	} else if _, err := w.Write([]byte{roomFor(room), kind}); err != nil {
 		return nil, err
 	}
-	sizes, err := out.write(w, s.memory, level, s.pause)
+	sizes, err := out.write(w, func(raw []byte) ([]byte, error) {
+		if err := urgency.Yield(ctx); err != nil {
+			return nil, err
+		} else if o.Dense && !allRandom(raw) {
+			return lzma.Compress(offheap.Spill[byte](s.memory, len(raw))[:0], raw, s.pause), nil
+		}
+		return compress(s.memory, raw, level)
+	})
 	return costsOf(counts, &out, sizes), err
 }
 

@@ -16,7 +16,7 @@ func decodeSwift(ctx context.Context, u Unit, delta []byte) error {
 		return ErrMalformed
 	}
 	targetAt := u.targetAt()
-	in, err := readStreams(delta[2:], s.memory, min(roomOf(delta[0]), mostRoom(len(u.Data))), u.Data[targetAt:], s.pause)
+	in, err := readStreams(u.Version, delta[2:], s.memory, min(roomOf(delta[0]), mostRoom(len(u.Data))), u.Data[targetAt:], s.pause)
 	if err != nil {
 		return err
 	}

@@ -65,7 +65,7 @@ func framed(t testing.TB, room byte, s streams) []byte {
 	var arena offheap.Arena
 	defer arena.Free()
 	delta := bytes.NewBuffer([]byte{room, swiftExecutables})
-	_, err := s.write(delta, &arena, zstd.SpeedDefault, func() {})
+	_, err := s.write(delta, func(raw []byte) ([]byte, error) { return compress(&arena, raw, zstd.SpeedDefault) })
 	patchtest.Must(t, err)
 	return delta.Bytes()
 }
@@ -87,7 +87,7 @@ func TestSwiftStreamsKeepToTheRoomThatTheyDeclare(t *testing.T) {
 func FuzzSwiftStreams(f *testing.F) {
 	old, next := patchtest.Library(f, 1), patchtest.Library(f, 2)
 	var arena offheap.Arena
-	s, err := readStreams(roundTrip(f, old, next, swiftly)[2:], &arena, 1<<20, make([]byte, len(next)), func() {})
+	s, err := readStreams(version.Newest, roundTrip(f, old, next, swiftly)[2:], &arena, 1<<20, make([]byte, len(next)), func() {})
 	patchtest.Must(f, err)
 	f.Add(s[0], s[1], s[2], s[3], s[4], s[5], s[6])
 	f.Fuzz(func(t *testing.T, prologue, gaps, offsets, lengths, skips, edits, literals []byte) {
@@ -96,4 +96,17 @@ func FuzzSwiftStreams(f *testing.F) {
 			t.Fatal(err)
 		}
 	})
+}
+
+func TestOnlyFormatFourReadsLZMA(t *testing.T) {
+	text := patchtest.Text(1, 50_000)
+	dense := roundTrip(t, nil, text, Options{Rough: true, Dense: true})
+	if plain := roundTrip(t, nil, text, swiftly); len(dense) >= len(plain) {
+		t.Errorf("it took %d bytes, and zstd %d", len(dense), len(plain))
+	}
+	u := unitOf(nil, text)
+	u.Version = version.Third
+	if err := Decode(t.Context(), u, dense); !errors.Is(err, ErrMalformed) {
+		t.Errorf("format 3 gave %v", err)
+	}
 }

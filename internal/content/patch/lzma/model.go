@@ -118,6 +118,9 @@ const (
 	states    = 12
 	phases    = 16
 	minLength = 2
+	alignBits = 4
+	// States from firstMatchState on follow a match.
+	firstMatchState = 7
 )
 
 type lengths struct {
@@ -168,7 +171,7 @@ func (m *model) startsMatch(position int, yes bool) bool {
 	return m.flag(&m.isMatch[m.state][position&m.phaseMask], yes)
 }
 
-func (m *model) followsMatch() bool { return m.state >= 7 }
+func (m *model) followsMatch() bool { return m.state >= firstMatchState }
 
 var afterLiteral = [states]uint8{0, 0, 0, 0, 1, 2, 3, 4, 5, 6, 4, 5}
 
@@ -190,16 +193,15 @@ func (m *model) literal(position int, previous, expected, b byte) byte {
 }
 
 func (m *model) match(position int, t lz.Match) lz.Match {
-	phase, s := position&m.phaseMask, m.state
-	next := [2]uint8{8, 11}
+	phase, s, single := position&m.phaseMask, m.state, false
 	switch {
 	case !m.flag(&m.isRepeat[s], t.Repeat > 0):
 		t.Length = m.length(&m.fresh, phase, t.Length)
-		t.Repeat, t.Distance, next = 0, m.distance(t.Length, t.Distance-1)+1, [2]uint8{7, 10}
+		t.Repeat, t.Distance = 0, m.distance(t.Length, t.Distance-1)+1
 	case !m.flag(&m.notFirst[s], t.Repeat > 1):
 		t.Repeat = 1
 		if !m.flag(&m.isLong[s][phase], t.Length > 1) {
-			t.Length, next[0] = 1, 9
+			t.Length, single = 1, true
 		}
 	case !m.flag(&m.notSecond[s], t.Repeat > 2):
 		t.Repeat = 2
@@ -210,13 +212,24 @@ func (m *model) match(position int, t lz.Match) lz.Match {
 	}
 	if t.Repeat > 0 {
 		t.Distance = m.repeats[t.Repeat-1]
-		if next[0] == 8 {
+		if !single {
 			t.Length = m.length(&m.repeated, phase, t.Length)
 		}
 	}
 	m.repeats.Use(lz.LZMA, false, t.Distance, t.Repeat)
-	m.state = next[s/7]
+	m.state = stateAfter(s, t.Repeat, t.Length)
 	return t
+}
+
+// stateAfter is the state that a match leads to.
+func stateAfter(state, repeat uint8, length int32) uint8 {
+	next := [2]uint8{8, 11}
+	if repeat == 0 {
+		next = [2]uint8{7, 10}
+	} else if length == 1 {
+		next[0] = 9
+	}
+	return next[state/firstMatchState]
 }
 
 func (m *model) length(l *lengths, phase int, length int32) int32 {
@@ -230,14 +243,17 @@ func (m *model) length(l *lengths, phase int, length int32) int32 {
 	}
 }
 
-// distance codes a distance less one: a slot for its width and second bit, then the rest.
-func (m *model) distance(length int32, d uint32) uint32 {
-	const alignBits = 4
-	slot := d
+// slotOf stands for a number's width and second bit.
+func slotOf(d uint32) uint32 {
 	if width := bits.Len32(d); width > 2 {
-		slot = uint32(2*width-2) | d>>(width-2)&1
+		return uint32(2*width-2) | d>>(width-2)&1
 	}
-	slot = m.tree(m.slots[min(length-minLength, 3)][:], slot, 6)
+	return d
+}
+
+// distance codes a distance less one: its slot, then the rest.
+func (m *model) distance(length int32, d uint32) uint32 {
+	slot := m.tree(m.slots[min(length-minLength, 3)][:], slotOf(d), 6)
 	if slot < 4 {
 		return slot
 	}

@@ -14,7 +14,7 @@ const (
 	Second
 	// Third adds the swift coder, and derives the tables that describe a program's code.
 	Third
-	// Fourth lets the swift coder take units of twice the size, and gives those of the slow coders a checksum.
+	// Fourth lets the swift coder take units of twice the size and use LZMA, gives those of the slow coders a checksum, and opens a zip as one stream.
 	Fourth
 
 	Newest = Fourth
