@@ -3,6 +3,7 @@ package standin
 import (
 	"context"
 	"fmt"
+	"io"
 	"sync"
 	"time"
 
@@ -35,6 +36,8 @@ type truth struct {
 	// news is closed, and replaced, whenever an intent of the probe arrives.
 	news  chan struct{}
 	wrong []string
+	// progress is told of each finding at once, since a run may not live to print its result.
+	progress io.Writer
 }
 
 // history is one pair's.
@@ -45,8 +48,8 @@ type history struct {
 	runs map[uint64]digest.Sum
 }
 
-func newTruth() *truth {
-	return &truth{pairs: map[pair]*history{}, releases: map[generation]digest.Sum{}, marks: map[string]digest.Sum{}, doubtful: map[string]string{}, news: make(chan struct{})}
+func newTruth(progress io.Writer) *truth {
+	return &truth{progress: progress, pairs: map[pair]*history{}, releases: map[generation]digest.Sum{}, marks: map[string]digest.Sum{}, doubtful: map[string]string{}, news: make(chan struct{})}
 }
 
 func (t *truth) of(p pair) *history {
@@ -65,6 +68,7 @@ func (t *truth) find(format string, args ...any) {
 func (t *truth) findLocked(format string, args ...any) {
 	if len(t.wrong) < mostFindings {
 		t.wrong = append(t.wrong, fmt.Sprintf(format, args...))
+		fmt.Fprintln(t.progress, "WRONG:", t.wrong[len(t.wrong)-1])
 	}
 }
 
@@ -201,7 +205,7 @@ func (t *truth) settled(rows []api.Status, inContact func(cluster string) bool) 
 			t.findLocked("%s on %s is listed twice, or wants generation %d and not %d", row.App, row.Cluster, row.Desired.Generation, saved)
 		}
 		t.mu.Unlock()
-		listed[p], settled = true, settled && (observed == row.Desired.Generation && row.Observed.Settled() || !inContact(row.Cluster))
+		listed[p], settled = true, settled && (isSettled(row) || !inContact(row.Cluster))
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()

@@ -1,6 +1,7 @@
 package standin
 
 import (
+	"io"
 	"strings"
 	"testing"
 
@@ -55,7 +56,7 @@ func TestEachKindOfWrongAnswerIsFound(t *testing.T) {
 			settle(truth, row(2, 1, first))
 		},
 	} {
-		truth := newTruth()
+		truth := newTruth(io.Discard)
 		for i, release := range []digest.Sum{first, second} {
 			truth.saved(answer(uint64(i+1)), release, []string{site.cluster})
 			truth.ran(site, uint64(i+1), release)
