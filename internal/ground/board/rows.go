@@ -100,6 +100,19 @@ func (b *Board) last(view status.View, r request, shown func(*shape) bool) (api.
 	return api.Listing[api.Status]{Total: len(entries), Items: rowsOf(view, entries[:min(len(entries), limitOf(r.Search))])}, nil
 }
 
+// Reach tells when an app's newest generation should run on nearly all its clusters.
+func (b *Board) Reach(view status.View, query api.Query) (api.Reach, error) {
+	r, err := b.begin(view, api.Search{Query: query})
+	if err != nil {
+		return api.Reach{}, err
+	} else if query.App == "" {
+		return api.Reach{}, api.Errorf(api.Invalid, "name an app")
+	}
+	cells := func(yield func(*cell) bool) { b.scope(r).cells(nil)(yield) }
+	b.forecast(view, cells)
+	return api.ReachOf(rowsOf(view, b.entries(cells, true))), nil
+}
+
 // entries calls cells under the lock.
 func (b *Board) entries(cells func(yield func(*cell) bool), forecast bool) (entries []entry) {
 	b.mu.RLock()

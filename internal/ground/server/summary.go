@@ -46,6 +46,8 @@ func (s *Server) addSummaries() {
 		func(view status.View, in listed) (api.Listing[api.ClusterSummary], error) {
 			return s.board.Clusters(view, in.search())
 		})
+	read(s, "/v1/summary/reach", "reach", "When an app's newest generation should run on 99.9% of its clusters, and which is last",
+		func(view status.View, in Selection) (api.Reach, error) { return s.board.Reach(view, in.query()) })
 	type alerts struct {
 		Selection
 		Apps  string `query:"apps" doc:"Words, as for a summary. Alerts that are of no app are kept"`

@@ -40,6 +40,9 @@ func printSpread(w io.Writer, targets []api.Target) {
 		fmt.Fprintf(w, "It should run on the first at %s, on %d by %s, and on %d by %s.\n",
 			stamp(times[0]), (len(times)+1)/2, stamp(times[(len(times)-1)/2]), len(times), stamp(times[len(times)-1]))
 	}
+	if nearly := api.NearlyAll(len(times)); nearly < len(times) {
+		fmt.Fprintf(w, "It should run on 99.9%% of those by %s.\n", stamp(times[nearly-1]))
+	}
 	if untimed := len(targets) - len(times); untimed > 0 {
 		fmt.Fprintf(w, "There is no time yet for %d.\n", untimed)
 	}

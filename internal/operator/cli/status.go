@@ -101,6 +101,21 @@ func printProgressOf(w io.Writer, rows []api.Status) {
 	if older > 0 {
 		fmt.Fprintf(w, "Older generations are wanted on %d more.\n", older)
 	}
+	printReach(w, api.ReachOf(rows))
+}
+
+func printReach(w io.Writer, reach api.Reach) {
+	if reach.Last == nil {
+		return
+	}
+	nearly := "runs on 99.9% of its clusters, and should run"
+	if reach.Nearly != nil {
+		nearly = "should run on 99.9% of its clusters by " + stamp(*reach.Nearly) + ", and"
+	}
+	fmt.Fprintf(w, "Generation %d %s last on %s, at %s.\n", reach.Generation, nearly, reach.Last.Cluster, stamp(reach.Last.ETA))
+	if reach.Untimed > 0 {
+		fmt.Fprintf(w, "That leaves out %d with no time yet.\n", reach.Untimed)
+	}
 }
 
 // watchStatus prints the rows that are news: a table, or one JSON list a line.

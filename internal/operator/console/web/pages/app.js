@@ -59,7 +59,14 @@ function waves(app, rows, history) {
 function progressCard(app) {
   const [summary] = read(withQuery('summary/apps', {app}), app)?.items ?? [];
   return summary && card(`On ${count(summary.rows, 'cluster')}`, tallyBadges(summary),
-    summary.rollouts ? fold('rollouts', summary.rollouts, 3, rolloutsTable) : h('p.muted', 'No release is under way.'));
+    summary.rollouts ? fold('rollouts', summary.rollouts, 3, rolloutsTable) : h('p.muted', 'No release is under way.'),
+    summary.rollouts && reachLine(read(withQuery('summary/reach', {app}), app)));
+}
+
+function reachLine(reach) {
+  return reach?.last && h('p', `Generation ${reach.generation} `,
+    reach.nearly ? ['should run on 99.9% of its clusters by ', when(reach.nearly), ', and'] : 'runs on 99.9% of its clusters, and should run',
+    ` last on ${reach.last.cluster}, `, when(reach.last.eta), '.', reach.untimed > 0 && ` That leaves out ${count(reach.untimed, 'cluster')} with no time yet.`);
 }
 
 // offer is a button for the rows that allow an action, if any does.
