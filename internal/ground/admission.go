@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"lodestar/api"
+	"lodestar/internal/dtn/custody"
+	"lodestar/internal/ground/ledger"
 	"lodestar/internal/platform/lan"
 	"lodestar/internal/platform/loop"
 )
@@ -30,6 +32,8 @@ const (
 	trickleGap, firstFew = time.Second / 3, 8
 	// The gap halves with each easing of calm, and is gone after eased of them. All who were turned away would otherwise come in at once.
 	easing, eased = 2 * time.Second, 8
+	// A submission to very many clusters also waits until the last such has had a gap for each targetsAGap of its own.
+	targetsAGap = 1000
 	// It admits none while operators' own commands have waited for jammedAfter.
 	jammedAfter = 2 * time.Second
 )
@@ -47,13 +51,15 @@ type Gate struct {
 	g *Ground
 	// routine counts the submissions under way that are not urgent.
 	routine int
-	// probing is set while a probe waits among the loop's spare work, since probed.
+	// probing is set while a probe waits among the loop's spare work and its datagrams, since probed.
 	probing bool
 	probed  time.Duration
 	// These are zero until it first happens. The others were last told at told.
 	strainedUntil, jammedUntil, told time.Duration
 	// paidUntil is when the submissions so far would have been admitted, a gap apart.
 	paidUntil time.Duration
+	// widePaidUntil is the same for their targets. It is apart, so that deploys to a few sites go on after one to all.
+	widePaidUntil time.Duration
 
 	// shut is set from a refusal until the next submission could be admitted.
 	shut       atomic.Pointer[api.Error]
@@ -86,7 +92,7 @@ func (gate *Gate) review() {
 	g, now := gate.g, gate.g.loop.Elapsed()
 	if !gate.probing {
 		gate.probing, gate.probed = true, now
-		g.loop.Spare(func() {
+		custody.AfterArrivals(g.config.Node, func() {
 			gate.review()
 			gate.probing = false
 		})
@@ -132,7 +138,7 @@ func (gate *Gate) gap(now time.Duration) time.Duration {
 }
 
 // take admits a routine submission, or refuses it and shuts the gate for a while.
-func (gate *Gate) take() *api.Error {
+func (gate *Gate) take(targets api.Targets) *api.Error {
 	gate.review()
 	g, now := gate.g, gate.g.loop.Elapsed()
 	gap := gate.gap(now)
@@ -146,6 +152,12 @@ func (gate *Gate) take() *api.Error {
 		gate.reopen.Within(wait)
 		return refusal
 	}
+	if gaps := ledger.CountTargets(g.ledger, targets) / targetsAGap; gaps > 0 {
+		if gap > 0 && now < gate.widePaidUntil {
+			return gate.overloaded("takes no further routine submission to so many clusters")
+		}
+		gate.widePaidUntil = now + time.Duration(gaps)*gate.wall(trickleGap)
+	}
 	gate.paidUntil = max(gate.paidUntil, now) + gap
 	gate.routine++
 	return nil
@@ -157,7 +169,7 @@ func admit[T any](g *Ground, submission api.Submission, done func(T, error), sta
 		start(done)
 		return
 	}
-	if refusal := g.gate.take(); refusal != nil {
+	if refusal := g.gate.take(submission.Targets); refusal != nil {
 		var none T
 		g.loop.Post(func() { done(none, refusal) })
 		return

@@ -42,6 +42,22 @@ func TestAStrainedLeaderHasEveryReplicaAdmitATrickleAndThenMore(t *testing.T) {
 	}
 }
 
+func TestAStrainedLeaderSpacesReleasesToAllByTheirTargets(t *testing.T) {
+	s := newTrio(t, 3)
+	names, g := s.widen(3*targetsAGap), s.leader().ground
+	admits := func(clusters ...string) bool {
+		g.gate.note(strained)
+		return g.gate.take(lt.On(clusters...)) == nil
+	}
+	if first, second, few := admits(names...), admits(names...), admits("a"); !first || second || !few || g.gate.Refuse() != nil {
+		t.Errorf("it admits a first to all: %v, a second: %v, and one to a site: %v", first, second, few)
+	}
+	s.Run(3 * trickleGap)
+	if !admits(names...) {
+		t.Error("it admits no other once the first is paid for")
+	}
+}
+
 func TestALeaderWhoseCommandsWaitAdmitsNoRoutineOne(t *testing.T) {
 	s := newTrio(t, 3)
 	m := s.leader()

@@ -8,7 +8,7 @@ import (
 )
 
 // mostArrivals covers every row that waits. Each asks about the same times whenever it is read.
-const mostArrivals = 1 << 18
+const mostArrivals = 1 << 20
 
 // arrivals remembers a router's answers for all questions.
 type arrivals struct {

@@ -39,7 +39,7 @@ func TestAFrozenClustersReleaseYieldsUntilShortlyBeforeItCanBegin(t *testing.T) 
 	var priority message.Priority
 	var review time.Time
 	all := &demands{
-		ledger: d.Ledger, clock: lagging{d, day}, told: map[string]map[string]told{}, timed: map[ledger.Change]bool{},
+		ledger: d.Ledger, clock: lagging{d, day}, told: map[string]toldSite{}, timed: map[ledger.Change]bool{},
 		set: func(demand planner.Demand) { priority = demand.Intents[len(demand.Intents)-1].Priority }, reviewAt: func(at time.Time) { review = at },
 	}
 	thaw := d.Now.Add(10 * day)

@@ -54,7 +54,7 @@ func (g *Ground) commit(command ledger.Command, done func(uint64, error)) {
 		g.loop.Post(func() { done(0, api.Errorf(api.Invalid, "the request cannot be stored: %v", err)) })
 		return
 	}
-	g.decider.commit(data, func(result ledger.Result, err error) {
+	g.decider.commit(data, command.Pressing, func(result ledger.Result, err error) {
 		if err != nil {
 			done(0, g.unavailable(err))
 			return

@@ -1,6 +1,7 @@
 package ground
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -11,8 +12,8 @@ import (
 )
 
 const (
-	// mostDecided bounds how long one batch of commands holds the loop. ledger.Decide may take fewer.
-	mostDecided = 32
+	// These bound how long one batch of commands holds the loop: any, and one of operators'. ledger.Decide may take fewer.
+	mostDecided, mostOperated = 128, 32
 	// mostPassed is how many batches in a row may pass the commands that wait in a less pressing lane.
 	mostPassed = 8
 	// referralPatience is how long, in wall time, a replica waits for the leader to decide its command.
@@ -29,12 +30,16 @@ type decider struct {
 	net    lan.Net
 	place  int
 	gate   *Gate
+	// readers gives the snapshots on which commands with over wide targets are decided.
+	readers *readers
+	wide    int
 
 	// lanes are the leader's, and busy is set while it has a decision under way.
 	lanes [ledger.Lanes][]pending
 	// passed counts the batches that have passed each lane since its last.
 	passed [ledger.Lanes]int
 	busy   bool
+	apart  *apart
 	// next decides for operators, and bulk for sites.
 	next, bulk *loop.Alarm
 	// referred are this replica's commands that are with the leader, oldest first.
@@ -55,21 +60,27 @@ type pending struct {
 	done func(ledger.Result, error)
 	// since is when it began to wait.
 	since time.Duration
+	// wide is set if it is decided apart, and overtaken counts the times that it has then given way.
+	wide      bool
+	overtaken int
 }
 
-func newDecider(l loop.Loop, group *replica.Group, book *ledger.Ledger, net lan.Net, place int, gate *Gate) *decider {
-	d := &decider{loop: l, group: group, ledger: book, net: net, place: place, gate: gate}
+func newDecider(g *Ground) *decider {
+	l, book, net := g.loop, g.ledger, g.config.Net
+	d := &decider{loop: l, group: g.group, ledger: book, net: net, place: g.config.Index, gate: g.gate, readers: g.readers, wide: cmp.Or(g.config.Wide, usualWide)}
 	net.Handle(lan.Referrals, referrals{d})
 	d.next, d.bulk, d.expiry = loop.NewAlarm(l, d.decide), loop.NewAlarm(l, d.decide), loop.NewAlarm(l, d.expire)
 	book.Refer = d
 	return d
 }
 
-// commit takes an encoded command.
-func (d *decider) commit(command []byte, done func(ledger.Result, error)) {
+// commit takes an encoded command. pressing is as in ledger.Command.
+func (d *decider) commit(command []byte, pressing bool, done func(ledger.Result, error)) {
 	switch state := d.follow(); {
 	case !d.ledger.Converted():
 		d.log(command, done)
+	case state.Leading && pressing:
+		d.enqueueIn(ledger.PressingLane, pending{Undecided: ledger.Undecided{Command: command}, done: done})
 	case state.Leading:
 		d.enqueue(pending{Undecided: ledger.Undecided{Command: command}, done: done})
 	case d.follows(state) && len(command) <= replica.MaxCommand:
@@ -106,7 +117,7 @@ func (d *decider) log(command []byte, done func(ledger.Result, error)) {
 
 // await gives done the result that a decision has under a number.
 func (d *decider) await(number uint64, done func(ledger.Result, error)) {
-	d.referred = append(d.referred, pending{ledger.Undecided{Index: number}, done, d.loop.Elapsed()})
+	d.referred = append(d.referred, pending{Undecided: ledger.Undecided{Index: number}, done: done, since: d.loop.Elapsed()})
 	d.expiry.Within(loop.Wall(d.loop, referralPatience))
 }
 
@@ -127,16 +138,21 @@ func (d *decider) fail(commands []pending, err error) {
 	}
 }
 
-func (d *decider) enqueue(command pending) {
-	lane := ledger.LaneOf(command.Command)
+func (d *decider) enqueue(command pending) { d.enqueueIn(ledger.LaneOf(command.Command), command) }
+
+func (d *decider) enqueueIn(lane ledger.Lane, command pending) {
 	command.since = d.loop.Elapsed()
+	command.wide = (lane == ledger.UrgentLane || lane == ledger.OperatorsLane) && ledger.IsWide(d.ledger, command.Command, d.wide)
 	d.lanes[lane] = append(d.lanes[lane], command)
+	if lane == ledger.UrgentLane {
+		d.overtake()
+	}
 	d.gate.review()
 	d.wake()
 }
 
 func (d *decider) wake() {
-	if len(d.lanes[ledger.UrgentLane])+len(d.lanes[ledger.OperatorsLane]) > 0 {
+	if len(d.lanes[ledger.UrgentLane])+len(d.lanes[ledger.PressingLane])+len(d.lanes[ledger.OperatorsLane]) > 0 {
 		d.next.Within(0)
 	} else {
 		d.bulk.Spare()
@@ -166,6 +182,7 @@ func (d *decider) waited() time.Duration {
 }
 
 func (d *decider) failWaiting() {
+	d.putBack()
 	for lane := range d.lanes {
 		d.fail(d.lanes[lane], replica.ErrUnavailable)
 		d.lanes[lane] = nil
@@ -173,13 +190,18 @@ func (d *decider) failWaiting() {
 }
 
 // nextLane is the most pressing that has commands, unless another has been passed too often.
-func (d *decider) nextLane() (next int, found bool) {
-	for lane, commands := range d.lanes {
+func (d *decider) nextLane() (next ledger.Lane, found bool) {
+	for lane := range ledger.Lanes {
+		commands := d.lanes[lane]
 		if len(commands) == 0 {
 			continue
 		}
 		d.passed[lane]++
-		if !found || d.passed[lane] > mostPassed {
+		// A wide command would keep an urgent one waiting for seconds.
+		yields := commands[0].wide && next == ledger.UrgentLane && commands[0].overtaken < mostOvertaken
+		if found && yields && d.passed[lane] > mostPassed {
+			commands[0].overtaken++
+		} else if !found || d.passed[lane] > mostPassed {
 			next, found = lane, true
 		}
 	}
@@ -214,7 +236,7 @@ func (d *decider) expire() {
 }
 
 func (d *decider) decide() {
-	if !d.follow().Leading || d.busy {
+	if !d.follow().Leading || d.busy || d.apart != nil {
 		return
 	}
 	lane, found := d.nextLane()
@@ -222,13 +244,28 @@ func (d *decider) decide() {
 		return
 	}
 	queue := d.lanes[lane]
-	commands := make([]ledger.Undecided, min(len(queue), mostDecided))
-	for i := range commands {
-		commands[i] = queue[i].Undecided
+	if queue[0].wide {
+		d.decideApart(lane)
+		return
+	}
+	most := mostDecided
+	if lane == ledger.OperatorsLane || lane == ledger.UrgentLane {
+		most = mostOperated
+	}
+	var commands []ledger.Undecided
+	for _, command := range queue[:min(len(queue), most)] {
+		if command.wide {
+			break
+		}
+		commands = append(commands, command.Undecided)
 	}
 	entries, results := d.ledger.Decide(commands)
-	batch := slices.Clone(queue[:len(results)])
-	d.lanes[lane], d.busy = queue[len(batch):], true
+	d.lanes[lane] = queue[len(results):]
+	d.propose(lane, slices.Clone(queue[:len(results)]), entries, results)
+}
+
+func (d *decider) propose(lane ledger.Lane, batch []pending, entries [][]byte, results []ledger.Result) {
+	d.busy = true
 	for _, result := range results {
 		logFault(d.loop, result)
 	}

@@ -22,14 +22,20 @@ import (
 type demands struct {
 	ledger *ledger.Ledger
 	set    func(planner.Demand)
-	// told is by cluster and app. timed are those of them that rest on the time, or on the plan.
-	told  map[string]map[string]told
+	// told is by cluster. timed are the pairs whose demands rest on the time, or on the plan.
+	told  map[string]toldSite
 	timed map[ledger.Change]bool
 	clock clock
 	// nowhere is retention.nowhere.
 	nowhere map[digest.Sum]bool
 	// reviewAt has review called by some time.
 	reviewAt func(time.Time)
+}
+
+// toldSite has the apps that the planner knows of at one cluster. Only a timed one's demand is ever read again, so the others are nil.
+type toldSite struct {
+	node contact.Node
+	apps map[string]*told
 }
 
 // told is a pair's last demand, and what it was made from.
@@ -46,7 +52,7 @@ type told struct {
 // review takes up what has been deferred for long enough.
 func (d *demands) review() {
 	for _, key := range slices.SortedFunc(maps.Keys(d.timed), ledger.Change.Compare) {
-		switch last := d.told[key.Cluster][key.App]; {
+		switch last := d.told[key.Cluster].apps[key.App]; {
 		// One that is further off than any delay may have been set by a clock that was ahead.
 		case last.postponed && last.Until.After(d.clock.Now()) && last.Until.Sub(d.clock.Now()) <= mostBatchDelay:
 			d.reviewAt(last.Until)
@@ -66,10 +72,11 @@ func (d *demands) replan() {
 
 // forgetGone takes back the demands of a cluster's pairs that the ledger no longer has.
 func (d *demands) forgetGone(cluster string) {
-	for _, app := range slices.Sorted(maps.Keys(d.told[cluster])) {
-		if gone := d.told[cluster][app]; d.ledger.Pair(cluster, app) == nil {
-			d.set(planner.Demand{Cluster: gone.Cluster, App: app})
-			delete(d.told[cluster], app)
+	site := d.told[cluster]
+	for _, app := range slices.Sorted(maps.Keys(site.apps)) {
+		if d.ledger.Pair(cluster, app) == nil {
+			d.set(planner.Demand{Cluster: site.node, App: app})
+			delete(site.apps, app)
 			delete(d.timed, ledger.Change{Cluster: cluster, App: app})
 		}
 	}
@@ -80,8 +87,8 @@ func (d *demands) update(pair *ledger.Pair, alone bool) {
 	if pair.Cluster == spec.GroundName {
 		return // it has its releases already
 	}
-	if last := d.told[pair.Cluster][pair.App]; alone && d.postpone(pair, &last) {
-		d.hand(pair, last)
+	if last := d.told[pair.Cluster].apps[pair.App]; alone && last != nil && d.postpone(pair, last) {
+		d.hand(pair, *last)
 	} else {
 		d.tell(ledger.Change{Cluster: pair.Cluster, App: pair.App})
 	}
@@ -97,10 +104,11 @@ func (d *demands) tell(key ledger.Change) {
 }
 
 func (d *demands) hand(pair *ledger.Pair, next told) {
-	if d.told[pair.Cluster] == nil {
-		d.told[pair.Cluster] = map[string]told{}
+	apps := d.told[pair.Cluster].apps
+	if apps == nil {
+		apps = map[string]*told{}
 	}
-	d.told[pair.Cluster][pair.App] = next
+	d.told[pair.Cluster], apps[pair.App] = toldSite{next.Cluster, apps}, nil
 	if !next.Until.IsZero() {
 		d.reviewAt(next.Until)
 	}
@@ -112,6 +120,9 @@ func (d *demands) hand(pair *ledger.Pair, next told) {
 	if !next.yields.IsZero() {
 		d.timed[key] = true
 		d.reviewAt(next.yields)
+	}
+	if d.timed[key] {
+		apps[pair.App] = new(next)
 	}
 	d.set(next.Demand)
 }

@@ -217,7 +217,7 @@ func TestADeployBehindAPileIsPutOffOnlyForAWhile(t *testing.T) {
 			d, version := lt.New(), 0
 			var last planner.Demand
 			demands := &demands{
-				ledger: d.Ledger, set: func(demand planner.Demand) { last = demand }, told: map[string]map[string]told{}, timed: map[ledger.Change]bool{}, clock: openSky{d}, reviewAt: func(time.Time) {},
+				ledger: d.Ledger, set: func(demand planner.Demand) { last = demand }, told: map[string]toldSite{}, timed: map[ledger.Change]bool{}, clock: openSky{d}, reviewAt: func(time.Time) {},
 			}
 			deploy := func(priority message.Priority) {
 				version++

@@ -102,7 +102,7 @@ func (in *inbox) add(notice unread) {
 	switch {
 	case waits:
 		notice.since = earlier.since
-	case len(in.line) > 0 && in.awaitsUrgently(notice.Slot.From):
+	case in.recording > 0 && in.awaitsUrgently(notice.Slot.From):
 		in.pressing = append(in.pressing, notice.Slot)
 	default:
 		in.line = append(in.line, notice.Slot)
@@ -124,11 +124,19 @@ func (in *inbox) age() time.Duration {
 	return in.g.loop.Elapsed() - in.waiting[in.line[0]].since
 }
 
+// hasNext keeps room for the pressing ones, which would otherwise wait for a decision of the others.
+func (in *inbox) hasNext() bool {
+	if len(in.pressing) > 0 {
+		return in.recording < mostRecording+mostDecided
+	}
+	return len(in.line) > 0 && in.recording < mostRecording
+}
+
 // advance stops when this replica's term does. The next leader's node is given the notices again.
 func (in *inbox) advance() {
-	for in.g.inbox == in && in.recording < mostRecording && len(in.pressing)+len(in.line) > 0 {
-		line := &in.line
-		if len(in.pressing) > 0 {
+	for in.g.inbox == in && in.hasNext() {
+		line, pressing := &in.line, len(in.pressing) > 0
+		if pressing {
 			line = &in.pressing
 		}
 		next := in.waiting[(*line)[0]]
@@ -139,6 +147,7 @@ func (in *inbox) advance() {
 		delete(in.waiting, next.Slot)
 		if command, news := next.read(next.Notice); news {
 			in.recording++
+			command.Pressing = pressing
 			in.g.record(command, in.g.leading, func() {
 				next.done()
 				in.recording--

@@ -41,6 +41,8 @@ type question struct {
 	work    func(status.View)
 	done    func()
 	sitting *sitting
+	// first is set if it waits for no worker.
+	first bool
 }
 
 // sitting is what the questions of one snapshot share.
@@ -93,6 +95,12 @@ func glance[T any](g *Ground, caller api.Caller, ask func(status.View) (T, error
 	g.readers.take.Within(0)
 }
 
+// askFirst is for the ledger's own work, which no number of readers may hold up.
+func (r *readers) askFirst(work func(status.View), done func()) {
+	r.asked = append(r.asked, question{caller: api.Administrator(""), work: work, done: done, first: true})
+	r.take.Within(0)
+}
+
 func (r *readers) waiting() int { return len(r.asked) + len(r.ready) }
 
 func (r *readers) changed() { r.take.Within(loop.Wall(r.g.loop, snapshotLag)) }
@@ -113,7 +121,11 @@ func (r *readers) snapshot() {
 	done := func() {
 		for _, q := range asked {
 			q.sitting = s
-			r.ready = append(r.ready, q)
+			if q.first {
+				r.begin(q)
+			} else {
+				r.ready = append(r.ready, q)
+			}
 		}
 		r.taking = false
 		s.leave()
@@ -141,15 +153,18 @@ func (s *sitting) leave() {
 
 func (r *readers) answer() {
 	for ; r.answering < mostAnswering && len(r.ready) > 0; r.ready[0], r.ready = (question{}), r.ready[1:] {
-		q := r.ready[0]
-		r.answering++
-		r.g.loop.Go(func() { q.work(r.g.visiting(q.sitting.view).For(q.caller)) }, func() {
-			r.answering--
-			q.sitting.leave()
-			r.answer()
-			q.done()
-		})
+		r.begin(r.ready[0])
 	}
+}
+
+func (r *readers) begin(q question) {
+	r.answering++
+	r.g.loop.Go(func() { q.work(r.g.visiting(q.sitting.view).For(q.caller)) }, func() {
+		r.answering--
+		q.sitting.leave()
+		r.answer()
+		q.done()
+	})
 }
 
 // answer lets no mistake in a view end the replica. A view changes nothing that is stored.

@@ -2,6 +2,7 @@ package ground
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -61,7 +62,7 @@ func TestOperatorsPassReportsAndStarveNone(t *testing.T) {
 	for _, name := range names {
 		g.commit(ledger.Command{Report: &ledger.Heard[message.Report]{Cluster: name, Body: message.Report{Epoch: 1, Index: 1}}}, func(uint64, error) { heard++ })
 	}
-	for range 2 * mostPassed * mostDecided {
+	for range 2 * mostPassed * mostOperated {
 		g.commit(ledger.Command{Caller: &lt.Admin, Backup: true}, func(uint64, error) { heardByLast = heard })
 	}
 	audited := 0
@@ -97,4 +98,37 @@ func TestUnderOverloadRoutineSubmissionsAreToldToRetryAndUrgentOnesPass(t *testi
 	}
 	s.Run(time.Minute)
 	s.save(routine)
+}
+
+func TestAnUrgentCommandOvertakesAReleaseToAllAndStarvesNone(t *testing.T) {
+	s := newTrio(t, 3)
+	names, g := s.widen(usualWide+1), s.leader().ground
+	var order []uint64
+	wide, urgentOnes := uint64(0), 0
+	submit := func(submission api.Submission, done func(uint64)) {
+		g.commit(ledger.Command{Caller: &lt.Admin, Submit: &ledger.Submit{Submission: submission}}, func(generation uint64, err error) {
+			if err != nil {
+				t.Error(err)
+			}
+			order = append(order, generation)
+			done(generation)
+		})
+	}
+	submit(lt.Deploy(1, names...), func(generation uint64) { wide = generation })
+	var last *apart
+	s.RunUntil(time.Minute, func() bool {
+		if now := g.decider.apart; now != nil && now != last {
+			last, urgentOnes = now, urgentOnes+1
+			urgent := lt.Deploy(1+urgentOnes, names[0])
+			urgent.Priority = new(message.Urgent)
+			submit(urgent, func(uint64) {})
+		}
+		return false
+	})
+	if wide != mostOvertaken+1 || urgentOnes != mostOvertaken+1 || !slices.IsSorted(order) || len(order) != urgentOnes+1 {
+		t.Errorf("the release to all is generation %d, among %v", wide, order)
+	}
+	if steps := g.ledger.Pair(names[0], lt.App).Steps; len(steps) != len(order) || g.ledger.Pair(names[1], lt.App).Newest().Generation != wide {
+		t.Errorf("the first site has %d steps", len(steps))
+	}
 }

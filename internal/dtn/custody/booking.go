@@ -42,7 +42,7 @@ type regionState struct {
 	bookedAt uint64
 	// outdated is that count when the links last changed, so that no earlier booking is recent.
 	outdated uint64
-	// working is set while a worker books it.
+	// working is set while it waits for a worker, or one books it.
 	working bool
 	// reviewed is when its clusters were last looked at for dormant and stalled jobs.
 	reviewed time.Duration
@@ -216,11 +216,23 @@ func (n *Node) stands(peer *peer, r *fleet.Region) bool {
 	return true
 }
 
-// bookApart has a worker book a region.
+// bookApart has a worker book a region. One with urgent work waits for no other.
 func (n *Node) bookApart(r *fleet.Region) {
 	state := n.state(r)
 	if state.working {
 		return
+	}
+	state.working = true
+	n.bookers.add(state, apartBooking{r.Jobs(), func() (work, done func()) { return beginBooking(n, r, state) }})
+	if state.bookedAt < state.pressing {
+		n.bookers.hurry(state)
+	}
+}
+
+// beginBooking copies a region for a worker.
+func beginBooking(n *Node, r *fleet.Region, state *regionState) (work, done func()) {
+	if n.regions[r] != state {
+		return func() {}, func() {} // the fleet has changed, and the region with it
 	}
 	book, changes, plan := schedule.Detach(n.input(r)), state.changes, n.fleet.Plan
 	contacts := map[*fleet.Site]time.Time{}
@@ -228,11 +240,10 @@ func (n *Node) bookApart(r *fleet.Region) {
 		n.peers[s.Node].lane(r).meanwhile, contacts[s] = map[*pieces.Patch]span.Set{}, s.Contact.Start
 	}
 	var made schedule.Round
-	state.working = true
-	n.loop.Go(func() { made = book() }, func() {
+	return func() { made = book() }, func() {
 		state.working = false
 		if n.regions[r] != state {
-			return // the fleet has changed, and the region with it
+			return
 		}
 		for s, start := range contacts {
 			if !s.Open || !s.Contact.Start.Equal(start) {
@@ -249,7 +260,7 @@ func (n *Node) bookApart(r *fleet.Region) {
 				n.links.Wake(s.Node)
 			}
 		}
-	})
+	}
 }
 
 // takeRound is given the region's count of changes when the booking began.

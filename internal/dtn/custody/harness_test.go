@@ -260,6 +260,8 @@ func (r *radio) Inherit(contact.Node, []link.Way)           {}
 func (r *radio) Weather(contact.Node) link.Weather          { return 0 }
 func (r *radio) SetWeather(contact.Node, link.Weather)      {}
 func (r *radio) Wake(peer contact.Node)                     { r.process.Post(func() { r.send(peer) }) }
+func (r *radio) Await(contact.Node)                         {}
+func (r *radio) Behind(_ contact.Node, then func())         { r.process.Spare(then) }
 
 func (r *radio) Settle(asked time.Duration, heard time.Time) { r.settle(asked, heard) }
 

@@ -10,6 +10,7 @@ import (
 type Group interface {
 	NoteHeard(neighbour uint64, waited time.Duration)
 	NoteIgnored(neighbour uint64, ignored bool)
+	JudgeBehind(behind func(neighbour uint64, then func()))
 	NoteStored(err error)
 	NoteKeys(held, inUse uint32)
 }
@@ -20,8 +21,12 @@ func (n *Node) Inform(group Group) {
 	n.receipts.refused = group.NoteStored
 	n.noteKeys = func() { group.NoteKeys(n.config.Trust.Versions(), n.fleet.Self.Keys.Version) }
 	n.noteKeys()
+	group.JudgeBehind(func(neighbour uint64, then func()) { n.links.Behind(contact.Node(neighbour), then) })
 	n.links.Start(informer{linkUser{n}, group})
 }
+
+// AfterArrivals calls then as spare work, once each neighbour whose datagrams wait has had a turn.
+func AfterArrivals(n *Node, then func()) { n.links.Behind(n.config.Self, then) }
 
 type informer struct {
 	linkUser

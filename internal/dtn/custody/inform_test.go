@@ -17,6 +17,7 @@ type informed struct {
 }
 
 func (i *informed) NoteHeard(neighbour uint64, _ time.Duration) { i.heard = neighbour }
+func (*informed) JudgeBehind(func(uint64, func()))              {}
 func (*informed) NoteKeys(_, _ uint32)                          {}
 func (i *informed) NoteStored(err error)                        { i.stored = err }
 

@@ -100,6 +100,7 @@ type Node struct {
 	// opened holds the links' open contacts, even to nodes that no charter has named yet.
 	opened   map[contact.Node]contact.Contact
 	regions  map[*fleet.Region]*regionState
+	bookers  *bookers
 	receipts receipts
 	// news tells the queues of pieces that have arrived.
 	news *loop.Alarm
@@ -130,7 +131,7 @@ func New(config Config) *Node {
 	n := &Node{config: config, loop: config.Loop, onPieces: func() {}, onCharter: func() {}, onRevoked: func() {}, onMissing: func(digest.Sum) {}}
 	n.links, n.fleet, n.peers = config.Links, fleet.New(config.Self), map[contact.Node]*peer{}
 	n.fleet.Bounds = cmp.Or(config.Bounds, fleet.UsualBounds)
-	n.opened = map[contact.Node]contact.Contact{}
+	n.opened, n.bookers = map[contact.Node]contact.Contact{}, newBookers(n.loop)
 	n.news = loop.NewAlarm(n.loop, func() { n.changed(n.fleet.Self) })
 	n.freeWays = loop.NewAlarm(n.loop, n.reviewFreeWays)
 	n.review = loop.NewAlarm(n.loop, n.reviewCustody)

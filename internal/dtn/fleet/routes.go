@@ -23,9 +23,9 @@ type search struct {
 	at       int64
 }
 
-// The ground remembers searches for every open pair's forecast, and other nodes
+// The ground remembers searches for every open pair's forecast, in 150 MB at most, and other nodes
 // only those of their latest bookings.
-const groundSearchesPerSite, otherSearches = 64, 256
+const groundSearchesPerSite, mostSearches, otherSearches = 64, 1 << 18, 256
 
 // Routes is exact to the second, for to and for the relays on a way there.
 func (f *Fleet) Routes(from, to contact.Node, leaving time.Time) contact.Routes {
@@ -36,7 +36,7 @@ func (f *Fleet) Routes(from, to contact.Node, leaving time.Time) contact.Routes 
 	}
 	limit := otherSearches
 	if f.Self == f.Ground {
-		limit = groundSearchesPerSite * len(f.Sites)
+		limit = min(groundSearchesPerSite*len(f.Sites), mostSearches)
 	}
 	if len(f.searches) >= limit {
 		clear(f.searches)

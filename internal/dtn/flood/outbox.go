@@ -368,5 +368,10 @@ func (f *Flood) offerSigned(p *posting, held *Notice) {
 	}
 	p.signed, p.signedAt = held, f.loop.Elapsed()
 	f.expectAnswer(p)
+	if p.urgent {
+		for _, peer := range f.fleet.Toward(p.slot.To) {
+			f.config.Links.Await(peer.Node)
+		}
+	}
 	f.keep(held)
 }

@@ -41,6 +41,7 @@ const (
 // Layer is Links over datagrams. It decides which symbols of which bundles go
 // when, and leaves their bytes to a Radio.
 type Layer struct {
+	awaited      awaited
 	loop         loop.Loop
 	radio        Radio
 	timing       Timing

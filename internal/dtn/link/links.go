@@ -78,6 +78,10 @@ type Links interface {
 	SetActive(active bool)
 	// Wake says that there may be new work for a peer. It is cheap.
 	Wake(peer contact.Node)
+	// Await says that urgent work waits for what a peer sends next.
+	Await(peer contact.Node)
+	// Behind calls then on the loop, once what has arrived from a peer so far has been heard.
+	Behind(peer contact.Node, then func())
 	// Cancel forgets a bundle that was accepted or is no longer wanted.
 	Cancel(peer contact.Node, tag uint64)
 	// Now is the time that contacts follow: this node's clock, corrected from

@@ -42,6 +42,7 @@ func readAny[T any](data []byte) *T {
 // caches lists each kind after those that it refers to. stale says which pages must be read again.
 func (l *Ledger) caches(stale func(key string) bool) []cache {
 	return []cache{
+		{strayKey, few(func(_ string, data []byte) { l.strayed = data != nil })},
 		{metaKey, few(func(string, []byte) { l.meta, _ = get[meta](l.state, metaKey) })},
 		{fleetKey, few(l.takeFleet)},
 		{signOnKey, few(func(string, []byte) { l.loadSignOn() })},
@@ -82,20 +83,29 @@ func (l *Ledger) load(state disk.Reader, skipped func(prefix string) bool) {
 		}
 		var keys []string
 		var data [][]byte
+		stored := func(i int) []byte { return data[i] }
 		state.Scan(c.prefix, func(key string, value []byte) bool {
 			keys, data = append(keys, key), append(data, bytes.Clone(value))
 			if len(keys) == readTogether {
-				c.takeAll(l, keys, data)
+				c.takeAll(l, keys, stored)
 				keys, data = nil, nil
 			}
 			return true
 		})
-		c.takeAll(l, keys, data)
+		c.takeAll(l, keys, stored)
 	}
 }
 
 // reload makes the memory match the key space again, where only some keys may differ. They are in order.
 func (l *Ledger) reload(keys []string) {
+	reloadFrom(l, keys, func(i int) []byte {
+		data, _ := l.state.Get(keys[i])
+		return data
+	})
+}
+
+// reloadFrom is given each key's record, or nil, by its place. stored may be called on several cores.
+func reloadFrom(l *Ledger, keys []string, stored func(int) []byte) {
 	for _, key := range keys {
 		l.memo.forget(key)
 	}
@@ -105,12 +115,8 @@ func (l *Ledger) reload(keys []string) {
 		for end < len(keys) && strings.HasPrefix(keys[end], c.prefix) {
 			end++
 		}
-		for some := range slices.Chunk(keys[first:end], readTogether) {
-			data := make([][]byte, len(some))
-			for i, key := range some {
-				data[i], _ = l.state.Get(key)
-			}
-			c.takeAll(l, some, data)
+		for ; first < end; first += readTogether {
+			c.takeAll(l, keys[first:min(first+readTogether, end)], func(i int) []byte { return stored(first + i) })
 		}
 	}
 }
@@ -118,16 +124,9 @@ func (l *Ledger) reload(keys []string) {
 // readTogether bounds the records that are in memory twice.
 const readTogether = 1024
 
-func (c cache) takeAll(l *Ledger, keys []string, data [][]byte) {
+func (c cache) takeAll(l *Ledger, keys []string, stored func(int) []byte) {
 	takes := make([]func(), len(keys))
-	read := func(i int) { takes[i] = c.read(keys[i][len(c.prefix):], data[i]) }
-	if l.Each != nil {
-		l.Each(len(keys), read)
-	} else {
-		for i := range keys {
-			read(i)
-		}
-	}
+	each(l, len(keys), func(i int) { takes[i] = c.read(keys[i][len(c.prefix):], stored(i)) })
 	for _, take := range takes {
 		take()
 	}

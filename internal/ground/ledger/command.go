@@ -67,6 +67,9 @@ type Command struct {
 	Unbox *api.OutboxDiscard `cbor:"391,keyasint,omitempty"`
 	// Guard is from BehindStanding.
 	Guard []Rollout `cbor:"580,keyasint,omitempty"`
+
+	// Pressing is set by the leader on a report of its own that goes in the PressingLane.
+	Pressing bool `cbor:"-"`
 }
 
 // Encode gives the command's form in the log.

@@ -100,18 +100,37 @@ type Referee interface {
 // Decide tries the first of some commands, and as many after it as one turn of the loop can take. It leaves the ledger
 // as it was. Their results hold once the entries have been committed in order, unless the last one's Result is Void.
 func (l *Ledger) Decide(commands []Undecided) (entries [][]byte, results []Result) {
-	state, trial, d := l.state, &disk.Overlay{Base: l.state}, &decision{noted: map[Change]bool{}, replaced: map[string]*Pair{}}
+	batch := make([]decoded, len(commands))
+	each(l, len(batch), func(i int) {
+		batch[i].index = commands[i].Index
+		batch[i].command, batch[i].err = wire.DecodeOwn[Command](commands[i].Command)
+	})
+	d, results := try(l, batch)
+	l.takeBack(d)
+	return d.entries(packsDecisions(l.Format())), results
+}
+
+// decoded is an Undecided that has been read, or could not be.
+type decoded struct {
+	index   uint64
+	command Command
+	err     error
+}
+
+// try leaves the ledger's key space as it was, and the effects in its memory.
+func try(l *Ledger, batch []decoded) (d *decision, results []Result) {
+	state, trial := l.state, &disk.Overlay{Base: l.state}
+	d = &decision{noted: map[Change]bool{}, replaced: map[string]*Pair{}}
 	d.Base, _ = get[uint64](state, decidedKey)
 	l.state, l.deciding = trial, d
-	for _, undecided := range commands {
+	for _, next := range batch {
 		if len(d.Changes) >= mostChanges {
 			break
 		}
-		command, err := wire.DecodeOwn[Command](undecided.Command)
-		result := l.execute(trial, command, err)
+		result := l.execute(trial, next.command, next.err)
 		results = append(results, result)
-		if undecided.Index != 0 {
-			d.Answers = append(d.Answers, referredResult{Index: undecided.Index, Result: result})
+		if next.index != 0 {
+			d.Answers = append(d.Answers, referredResult{Index: next.index, Result: result})
 		}
 	}
 	l.state, l.deciding = state, nil
@@ -123,8 +142,7 @@ func (l *Ledger) Decide(commands []Undecided) (entries [][]byte, results []Resul
 		stored, _ := state.Get(w.Key)
 		return bytes.Equal(stored, w.Value)
 	})
-	l.takeBack(d)
-	return d.entries(packsDecisions(l.Format())), results
+	return d, results
 }
 
 // takeBack undoes a trial. A submission changes copies of its pairs, so those need not be read again.
@@ -178,7 +196,7 @@ func (l *Ledger) enact(tx replica.Tx, d decision) bool {
 	if err := CheckFormat(tx); err != nil {
 		panic(err)
 	}
-	l.reload(keysOf(d.Writes))
+	reloadFrom(l, keysOf(d.Writes), func(i int) []byte { return d.Writes[i].stored() })
 	for _, change := range d.Rewritten {
 		if pair := l.Pair(change.Cluster, change.App); pair != nil {
 			pair.rewrites++

@@ -1,10 +1,12 @@
 package ledger_test
 
 import (
+	"bytes"
 	"encoding/hex"
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
@@ -95,6 +97,36 @@ func TestDecidingChangesNothingAndItsWritesAloneBringEveryReplicaAlong(t *testin
 		}
 	}
 	equal(t, "whether a pair had pages", paged, true)
+}
+
+func TestACommandIsDecidedAlikeOnASnapshotAndLeavesThatAsItWas(t *testing.T) {
+	t.Parallel()
+	random, d := rand.New(rand.NewPCG(5, 0)), lt.New()
+	var snapshot *ledger.Ledger
+	compared := 0
+	for step := 1; step < 200; step++ {
+		command := drawCommand(random, d, step)
+		switch random.IntN(8) {
+		case 0:
+			command = submitting(lt.Act(api.Rollback, "a"))
+		case 1:
+			other := lt.Deploy(step, "a", "b")
+			other.App = "other"
+			command = ledger.Command{Caller: &lt.Admin, Batch: &ledger.Batch{Submits: []ledger.Submit{{Submission: lt.Deploy(step, "a", "b")}, {Submission: other}}}}
+		}
+		command.Time = d.Now.Unix()
+		snapshot = ledger.Next(snapshot, d.TakeNews(), maps.Clone(d.State), ledger.Mark{})
+		before, entries := snapshot.Memory(), decide(d, command)
+		if ledger.IsWide(d.Ledger, command.Encode(), 0) {
+			apart, _ := ledger.DecideApart(snapshot, ledger.Undecided{Command: command.Encode()})
+			if !slices.EqualFunc(apart, entries, bytes.Equal) || snapshot.Memory() != before || before != d.Memory() {
+				t.Fatalf("step %d is decided otherwise, or has changed the snapshot", step)
+			}
+			compared++
+		}
+		store(d, entries)
+	}
+	equal(t, "whether most were compared", compared > 150, true)
 }
 
 func TestADecisionIsVoidOnceTheLedgerHasChanged(t *testing.T) {

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -8,7 +9,7 @@ import (
 	"lodestar/internal/protocol/message"
 )
 
-// Past mostGists all are forgotten, since each report costs a little for each. So is one that has seen mostSeen releases.
+// Past mostGists all are forgotten. So is one that has seen mostSeen releases.
 const mostGists, mostSeen = 64, 1 << 16
 
 // gist is what each deploy asks of all its app's pairs. It follows their changes, so that a deploy to one shop need not look at every shop.
@@ -24,6 +25,7 @@ type gist struct {
 // gistOf is called with the memo locked.
 func gistOf(l *Ledger, app *App) *gist {
 	m := l.memo
+	takeHeard(l)
 	g := m.gists[app.Name]
 	if g == nil || len(g.seen) > mostSeen {
 		if len(m.gists) == mostGists {
@@ -40,6 +42,30 @@ func gistOf(l *Ledger, app *App) *gist {
 		g.stale = map[string]bool{}
 	}
 	return g
+}
+
+// takeHeard marks the pairs that a site's own record may have troubled, or ceased to. Only an app that it shows rolling out can be reverting.
+func takeHeard(l *Ledger) {
+	m := l.memo
+	if len(m.heard) == 0 {
+		return
+	}
+	for _, g := range m.gists {
+		for cluster := range g.troubled {
+			if m.heard[cluster] {
+				g.stale[cluster] = true
+			}
+		}
+	}
+	for cluster := range m.heard {
+		apps := cmp.Or(l.sites[cluster], &Site{}).Report.Apps
+		for i := range apps {
+			if apps[i].State == message.RollingOut && m.gists[apps[i].App] != nil {
+				m.gists[apps[i].App].stale[cluster] = true
+			}
+		}
+	}
+	m.heard = map[string]bool{}
 }
 
 func (g *gist) read(cluster string, pair *Pair) {

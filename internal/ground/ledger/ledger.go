@@ -9,7 +9,9 @@ package ledger
 
 import (
 	"fmt"
+	"maps"
 	"math"
+	"slices"
 
 	"lodestar/api"
 	"lodestar/internal/content/digest"
@@ -93,6 +95,8 @@ type Ledger struct {
 	// signOnSuspended is as Token.Suspended, for the settings of single sign-on.
 	signOnSuspended bool
 
+	// strayed is set while strayKey is.
+	strayed bool
 	// lossy is the epoch of the last vouching that this process has seen suspend the tokens.
 	lossy uint64
 
@@ -202,11 +206,30 @@ type update struct {
 	*Ledger
 	Command
 	tx replica.Tx
+	// gathered has, by key, the records of pairs that gatherPairs has yet to put.
+	gathered map[string]*Pair
 }
 
-func (u *update) put(key string, value any) {
-	u.tx.Set(key, wire.Encode(value))
+func (u *update) put(key string, value any) { putEncoded(u, key, wire.Encode(value)) }
+
+func putEncoded(u *update, key string, data []byte) {
+	u.tx.Set(key, data)
 	u.wrote(key)
+}
+
+// gatherPairs has the pairs that are stored from now on encoded together, on several cores, once its result is called.
+// No record of a pair may be read from the key space until then.
+func gatherPairs(u *update) (put func()) {
+	u.gathered = map[string]*Pair{}
+	return func() {
+		keys := slices.Sorted(maps.Keys(u.gathered))
+		data := make([][]byte, len(keys))
+		each(u.Ledger, len(keys), func(i int) { data[i] = wire.Encode(u.gathered[keys[i]]) })
+		u.gathered = nil
+		for i, key := range keys {
+			u.tx.Set(key, data[i])
+		}
+	}
 }
 
 func (u *update) delete(key string) {

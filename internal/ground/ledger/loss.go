@@ -31,7 +31,7 @@ func (l *Ledger) highestNumber() uint64 {
 	return highest
 }
 
-func newestIn(status message.AppStatus) uint64 {
+func newestIn(status *message.AppStatus) uint64 {
 	newest := status.Generation
 	for _, waiting := range status.Waiting {
 		newest = max(newest, waiting.Generation)
@@ -41,18 +41,18 @@ func newestIn(status message.AppStatus) uint64 {
 
 // explains reports whether the ledger sent what a cluster says that it has of an
 // app, or knows already that it may have forgotten it.
-func (l *Ledger) explains(cluster string, status message.AppStatus) bool {
+func (l *Ledger) explains(site *Site, status *message.AppStatus) bool {
 	newest := newestIn(status)
 	if newest <= l.meta.RestoreBoundary || newest > believable {
 		return true
 	}
-	pair := l.Pair(cluster, status.App)
-	if pair == nil || newest > pair.Newest().Generation {
+	cluster, pair := site.Name, site.pairs[status.App]
+	if pair == nil || newest > pair.Steps[len(pair.Steps)-1].Generation {
 		_, sent := l.Step(cluster, status.App, newest) // before the cluster was retired
 		return sent
 	}
 	if step := pair.step(status.Generation); step != nil {
-		return status.Generation <= l.meta.RestoreBoundary || !step.clashes(status)
+		return status.Generation <= l.meta.RestoreBoundary || !step.clashes(*status)
 	}
 	_, sent := l.Step(cluster, status.App, status.Generation)
 	return sent || status.Generation <= l.meta.RestoreBoundary
@@ -81,8 +81,8 @@ func (l *Ledger) orphaned(site *Site) (generations []uint64) {
 func (u *update) noticeLoss(site *Site, report message.Report) (forgotten map[string]bool) {
 	forgotten = map[string]bool{}
 	seen := u.noticeLaterEpoch(report)
-	for _, status := range report.Apps {
-		if !u.explains(site.Name, status) {
+	for i := range report.Apps {
+		if status := &report.Apps[i]; !u.explains(site, status) {
 			forgotten[status.App], seen = true, max(seen, newestIn(status))
 		}
 	}
@@ -101,7 +101,7 @@ func (u *update) noticeLoss(site *Site, report message.Report) (forgotten map[st
 }
 
 // outrun keeps the app's counter above any generation that a cluster has seen.
-func (u *update) outrun(status message.AppStatus) {
+func (u *update) outrun(status *message.AppStatus) {
 	seen := newestIn(status)
 	if u.meta.Reformed == 0 || seen > believable || spec.CheckAppName(status.App) != nil {
 		return

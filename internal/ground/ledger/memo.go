@@ -25,6 +25,8 @@ type memo struct {
 	tallies map[string]*tally
 	// gists are by app.
 	gists map[string]*gist
+	// heard are the clusters whose own records have changed since any gist was read.
+	heard map[string]bool
 	// controls are decoded, by key. Every change to a site asks for its own, and most have none.
 	controls map[string]heardControls
 	// boxed says whether a cluster has any Box, for the same reason.
@@ -34,7 +36,7 @@ type memo struct {
 func newMemo() *memo {
 	return &memo{
 		generations: map[string]*Generation{}, extents: map[string]extent{}, tallies: map[string]*tally{},
-		gists: map[string]*gist{}, controls: map[string]heardControls{}, boxed: map[string]bool{},
+		gists: map[string]*gist{}, heard: map[string]bool{}, controls: map[string]heardControls{}, boxed: map[string]bool{},
 	}
 }
 
@@ -74,10 +76,10 @@ func (m *memo) forget(key string) {
 
 // recount marks a cluster in the tallies and gists of one app, or of all.
 func (m *memo) recount(cluster, app string) {
-	for name, g := range m.gists {
-		if app == "" || app == name {
-			g.stale[cluster] = true
-		}
+	if g := m.gists[app]; g != nil {
+		g.stale[cluster] = true
+	} else if app == "" && len(m.gists) > 0 {
+		m.heard[cluster] = true
 	}
 	for _, t := range m.tallies {
 		if at, targeted := t.places[cluster]; targeted && (app == "" || app == t.app) {

@@ -28,16 +28,14 @@ func (l *Ledger) Migration() (command Command, due bool) {
 }
 
 // Strayed reports whether this replica must copy the leader's state.
-func (l *Ledger) Strayed() bool {
-	_, strayed := l.state.Get(strayKey)
-	return strayed
-}
+func (l *Ledger) Strayed() bool { return l.strayed }
 
 func (u *update) migrate() {
 	if u.Converted() {
 		return
 	}
 	if u.Digest() != *u.Migrate {
+		u.strayed = true
 		u.put(strayKey, true)
 	}
 	if u.meta.Format >= thirdFormat {

@@ -44,7 +44,12 @@ func (u *update) storePair(pair, stored *Pair) {
 		u.deciding.replace(key, u.Pair(pair.Cluster, pair.App), pair)
 	}
 	u.index(pair)
-	u.put(key, &record)
+	if u.gathered != nil {
+		u.gathered[key] = &record
+		u.wrote(key)
+	} else {
+		u.put(key, &record)
+	}
 	u.note(Change{Cluster: pair.Cluster, App: pair.App})
 }
 

@@ -3,6 +3,7 @@ package ledger
 import (
 	"cmp"
 	"slices"
+	"sort"
 
 	"lodestar/api"
 	"lodestar/internal/content/digest"
@@ -186,27 +187,33 @@ func (p *Pair) Site() *Site { return p.site }
 
 // Reported is what the cluster's latest report says of the app. After a loss
 // of state there, it can be behind Shown, or empty.
-func (p *Pair) Reported() message.AppStatus {
+func (p *Pair) Reported() message.AppStatus { return *reportedOf(p) }
+
+// reportedOf is Reported without the copy, which is large.
+func reportedOf(p *Pair) *message.AppStatus {
 	if p.Unlisted {
-		purge := p.Steps[0]
-		return message.AppStatus{App: p.App, Generation: purge.Generation, Intent: purge.Hash, State: message.Removed}
+		purge := &p.Steps[0]
+		return &message.AppStatus{App: p.App, Generation: purge.Generation, Intent: purge.Hash, State: message.Removed}
 	}
-	return statusOf(p.site.Report, p.App)
+	return cmp.Or(findStatus(p.site.Report.Apps, p.App), &unreported)
 }
+
+var unreported message.AppStatus
 
 // Open reports whether the cluster has yet to report the step, or a newer
 // one, settled.
 func (p *Pair) Open(step Step) bool {
-	reported := p.Reported()
+	reported := reportedOf(p)
 	return reported.Generation < step.Generation || (reported.Generation == step.Generation && !reported.State.Settled())
 }
 
 // Begun reports whether the cluster has reported the step, or a newer one, begun.
-func (p *Pair) Begun(step Step) bool { return p.Reported().Generation >= step.Generation }
+func (p *Pair) Begun(step Step) bool { return reportedOf(p).Generation >= step.Generation }
 
 // Confirmed reports whether a report has shown that the cluster has the step's intent.
 func (p *Pair) Confirmed(step Step) bool {
-	return p.Begun(step) || slices.ContainsFunc(p.Reported().Waiting, func(w message.Waiting) bool {
+	reported := reportedOf(p)
+	return reported.Generation >= step.Generation || slices.ContainsFunc(reported.Waiting, func(w message.Waiting) bool {
 		return w.Generation == step.Generation && w.Revision >= step.Revision && w.Is(step.Hash)
 	})
 }
@@ -287,7 +294,7 @@ func (p *Pair) Piled() (binding, deferred int) {
 }
 
 func (p *Pair) step(generation uint64) *Step {
-	if i, found := slices.BinarySearchFunc(p.Steps, generation, Step.compare); found {
+	if i, found := sort.Find(len(p.Steps), func(i int) int { return cmp.Compare(generation, p.Steps[i].Generation) }); found {
 		return &p.Steps[i]
 	}
 	return nil
@@ -400,6 +407,8 @@ func (l *Ledger) index(pair *Pair) {
 	pair.knownUsage = pair.usage()
 }
 
-func (u *update) saveStep(pair *Pair, step Step) {
-	u.put(stepsOf(pair.Cluster, pair.App)+newestFirst(step.Generation), step)
+func stepKey(pair *Pair, generation uint64) string {
+	return stepsOf(pair.Cluster, pair.App) + newestFirst(generation)
 }
+
+func (u *update) saveStep(pair *Pair, step Step) { u.put(stepKey(pair, step.Generation), step) }

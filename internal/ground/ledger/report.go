@@ -71,7 +71,7 @@ func (u *update) report() {
 		if succession != nil {
 			u.note(Change{Cluster: site.Name, App: pair.App})
 		}
-		before := wire.Encode(pair)
+		before, steps := wire.Encode(pair), len(pair.Steps)
 		last := pair.Steps[0]
 		pair.Unlisted = last.Purge && last.Outcome.State == message.Removed && statusOf(report, pair.App).App == ""
 		u.unspill(pair)
@@ -83,15 +83,15 @@ func (u *update) report() {
 		reviewHoldings(u, pair, holdings)
 		u.reclaim(pair)
 		pair.spill(false)
-		if !bytes.Equal(before, wire.Encode(pair)) {
+		if len(pair.Steps) != steps || !bytes.Equal(before, wire.Encode(pair)) {
 			u.savePair(pair)
 		}
 		for _, generation := range settled {
 			u.advance(pair.App, generation)
 		}
 	}
-	for _, status := range report.Apps {
-		u.outrun(status)
+	for i := range report.Apps {
+		u.outrun(&report.Apps[i])
 	}
 }
 

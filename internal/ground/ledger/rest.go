@@ -17,7 +17,8 @@ const mostStepsAtRest = 4
 
 // succession is a report and the one that it replaces.
 type succession struct {
-	last, next message.Report
+	// changed has the apps whose statuses differ, or that only one lists.
+	changed map[string]bool
 	// lost are the releases that only last lists, and gained those that only next does.
 	lost, gained []digest.Short
 }
@@ -28,16 +29,38 @@ func successionOf(site *Site, next message.Report) *succession {
 	if site.Moment == nil || site.RelayOrGround || site.Recovering != nil || len(next.Damage) > 0 || !reflect.DeepEqual(siteWide(last), siteWide(next)) {
 		return nil
 	}
-	unrecorded := func(status message.AppStatus) bool { return site.pairs[status.App] == nil }
-	if slices.ContainsFunc(last.Apps, unrecorded) || slices.ContainsFunc(next.Apps, unrecorded) {
-		return nil
+	s := &succession{changed: changedApps(last.Apps, next.Apps)}
+	for _, apps := range [][]message.AppStatus{last.Apps, next.Apps} {
+		for i := range apps {
+			if site.pairs[apps[i].App] == nil {
+				return nil
+			}
+		}
 	}
-	s := &succession{last: last, next: next}
 	if !slices.Equal(last.Held, next.Held) {
 		was, is := slices.Sorted(slices.Values(last.Held)), slices.Sorted(slices.Values(next.Held))
 		s.lost, s.gained = without(was, is), without(is, was)
 	}
 	return s
+}
+
+// changedApps takes two lists that are in order of name.
+func changedApps(last, next []message.AppStatus) map[string]bool {
+	changed := map[string]bool{}
+	for len(last) > 0 || len(next) > 0 {
+		switch {
+		case len(next) == 0 || len(last) > 0 && last[0].App < next[0].App:
+			changed[last[0].App], last = true, last[1:]
+		case len(last) == 0 || next[0].App < last[0].App:
+			changed[next[0].App], next = true, next[1:]
+		default:
+			if !last[0].Equal(&next[0]) {
+				changed[next[0].App] = true
+			}
+			last, next = last[1:], next[1:]
+		}
+	}
+	return changed
 }
 
 // siteWide leaves out the fields that bear on one pair, or on none. So a new field counts until it is listed here.
@@ -74,7 +97,7 @@ func (s *succession) rests(pair *Pair) bool {
 			return false
 		}
 	}
-	return pair.Shown.Status.Generation == pair.Steps[len(pair.Steps)-1].Generation && reflect.DeepEqual(findStatus(s.last.Apps, pair.App), findStatus(s.next.Apps, pair.App))
+	return pair.Shown.Status.Generation == pair.Steps[len(pair.Steps)-1].Generation && !s.changed[pair.App]
 }
 
 // restless lists the pairs that do not rest, in order of name.

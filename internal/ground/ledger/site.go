@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"slices"
 	"sort"
 	"strings"
 
@@ -84,7 +83,7 @@ func (s *Site) Pairs() []*Pair { return sorted.Values(s.pairs) }
 
 // tidied makes a report safe to search and to count from.
 func tidied(report message.Report) message.Report {
-	slices.SortStableFunc(report.Apps, func(a, b message.AppStatus) int { return strings.Compare(a.App, b.App) })
+	sort.SliceStable(report.Apps, func(a, b int) bool { return report.Apps[a].App < report.Apps[b].App })
 	report.Machines = min(report.Machines, spec.MaxMachines)
 	return report
 }

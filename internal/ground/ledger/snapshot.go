@@ -10,7 +10,7 @@ import (
 )
 
 // A snapshot is a Ledger that never changes, so that any goroutine may read it. The rules change
-// their records in place, and a snapshot shares none of them: it decodes its own from the key space.
+// their records in place, and a snapshot shares only its loans of them: it decodes its own from the key space.
 // The loop therefore pays only for noting which keys were written. Successive snapshots share
 // each site at which nothing has changed.
 
@@ -24,6 +24,8 @@ type News struct {
 	// The ledger replaces these, and never changes one, so they are shared.
 	fleet   *Fleet
 	guesses []largestGuess
+	loans   map[string]loan
+	each    func(count int, work func(int))
 }
 
 // IsNone reports whether a snapshot would take no work.
@@ -37,7 +39,8 @@ func (l *Ledger) HasNews() bool { return !l.news.IsNone() }
 // TakeNews is called between commands. Each result must go to Next, in order.
 func (l *Ledger) TakeNews() News {
 	news := l.news
-	news.fleet, news.guesses = l.fleet, slices.Clip(l.guesses)
+	news.fleet, news.guesses, news.each = l.fleet, slices.Clip(l.guesses), l.Each
+	news.loans = lend(l, news.written)
 	l.news = News{written: map[string]bool{}, changes: map[Change]bool{}}
 	return news
 }
@@ -46,7 +49,7 @@ func (l *Ledger) TakeNews() News {
 // was when the news was taken, and must last for as long as the result is read. It may run on any goroutine.
 // mark.Entry is random, and stands in if no entry has written since the ledger was loaded.
 func Next(last *Ledger, news News, state disk.Reader, mark Mark) *Ledger {
-	next := &Ledger{}
+	next := &Ledger{Each: news.each}
 	switch {
 	case news.written == nil:
 		next.load(state, isFleet)
@@ -60,6 +63,7 @@ func Next(last *Ledger, news News, state disk.Reader, mark Mark) *Ledger {
 		next.unshare(keys)
 		next.reload(keys)
 	}
+	borrow(next, news.loans)
 	next.fleet, next.guesses, next.timeline = news.fleet, news.guesses, next.timeline.advanced(news, mark)
 	return next
 }
@@ -89,7 +93,7 @@ func (l *Ledger) unshare(keys []string) {
 			}
 		}
 	}
-	l.sites = unshared(l.sites, names[sitePrefix], func(site *Site) {
+	l.sites = unshared(l, l.sites, names[sitePrefix], func(site *Site) {
 		pairs := make(map[string]*Pair, len(site.pairs))
 		for app, pair := range site.pairs {
 			pairs[app] = new(*pair)
@@ -97,12 +101,12 @@ func (l *Ledger) unshare(keys []string) {
 		}
 		site.pairs = pairs
 	})
-	l.apps = unshared(l.apps, names[appPrefix], func(app *App) {
+	l.apps = unshared(l, l.apps, names[appPrefix], func(app *App) {
 		if moved[app.Name] {
 			app.clusters = maps.Clone(app.clusters)
 		}
 	})
-	l.tokens = unshared(l.tokens, names[tokenPrefix], func(*Token) {})
+	l.tokens = unshared(l, l.tokens, names[tokenPrefix], func(*Token) {})
 	if names[claimPrefix] != nil {
 		l.claims = maps.Clone(l.claims)
 	}
@@ -114,16 +118,18 @@ func (l *Ledger) unshare(keys []string) {
 	}
 }
 
-// unshared has copies of the named records. deepen is called with each.
-func unshared[T any](records map[string]*T, names map[string]bool, deepen func(*T)) map[string]*T {
+// unshared has copies of the named records. deepen is called with each, on several cores.
+func unshared[T any](l *Ledger, records map[string]*T, names map[string]bool, deepen func(*T)) map[string]*T {
 	if len(names) > 0 {
 		records = maps.Clone(records)
 	}
+	var copies []*T
 	for name := range names {
 		if record := records[name]; record != nil {
 			records[name] = new(*record)
-			deepen(records[name])
+			copies = append(copies, records[name])
 		}
 	}
+	each(l, len(copies), func(i int) { deepen(copies[i]) })
 	return records
 }

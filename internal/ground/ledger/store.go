@@ -67,6 +67,25 @@ type write struct {
 	Delete bool
 }
 
+// stored is what the key holds afterwards, or nil.
+func (w write) stored() []byte {
+	if w.Delete {
+		return nil
+	}
+	return w.Value
+}
+
+// each is Ledger.Each, or a plain loop without that.
+func each(l *Ledger, count int, work func(int)) {
+	if l.Each != nil {
+		l.Each(count, work)
+		return
+	}
+	for i := range count {
+		work(i)
+	}
+}
+
 func writesOf(overlay *disk.Overlay) (writes []write) {
 	changes := overlay.Drain()
 	writes = slices.Grow(writes, len(changes))

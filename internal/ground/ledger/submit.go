@@ -11,6 +11,7 @@ import (
 	"lodestar/internal/content/digest"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
+	"lodestar/internal/protocol/wire"
 )
 
 // Submit is a submission, with what its proposer found out for the state machine.
@@ -128,15 +129,19 @@ func (l *Ledger) Draft(caller api.Caller, submit Submit, now int64) (Draft, *api
 	}
 	submit.alike = sync.OnceValue(func() []uint64 { return l.sameCode(submission, draft.Generation.Number) })
 	parts := l.firstWaves(draft.Generation.Waves)
-	for _, cluster := range draft.Generation.Clusters {
-		pair, left, refusal := l.draftPair(caller, submit, draft.Generation, cluster, parts[cluster])
-		if refusal != nil && refusal.Kind == api.OverQuota && overtakes(l.Pair(cluster, submission.App), submit) {
+	clusters = draft.Generation.Clusters
+	draft.Pairs, draft.QuotaLeft = make([]*Pair, len(clusters)), make([]int64, len(clusters))
+	refusals := make([]*api.Error, len(clusters))
+	each(l, len(clusters), func(i int) {
+		draft.Pairs[i], draft.QuotaLeft[i], refusals[i] = l.draftPair(caller, submit, draft.Generation, clusters[i], parts[clusters[i]])
+	})
+	for i, refusal := range refusals {
+		if refusal != nil && refusal.Kind == api.OverQuota && overtakes(l.Pair(clusters[i], submission.App), submit) {
 			refusal = errDeployOvertaken
 		}
 		if refusal != nil {
 			return Draft{}, refusal
 		}
-		draft.Pairs, draft.QuotaLeft = append(draft.Pairs, pair), append(draft.QuotaLeft, left)
 	}
 	if !slices.ContainsFunc(draft.Pairs, func(pair *Pair) bool { return pair.Newest().Priority == draft.Generation.Priority }) && len(draft.Pairs) > 0 {
 		draft.Generation.Priority = draft.Pairs[0].Newest().Priority
@@ -369,12 +374,15 @@ func (u *update) save(submit Submit, draft Draft) {
 	endBuildsAhead(u, app.Name, draft)
 	u.saveApp(app)
 	u.put(generationKey(app.Name, app.Newest), draft.Generation)
-	for _, pair := range draft.Pairs {
+	steps := make([][]byte, len(draft.Pairs))
+	each(u.Ledger, len(steps), func(i int) { steps[i] = wire.Encode(draft.Pairs[i].Newest()) })
+	putPairs := gatherPairs(u)
+	for i, pair := range draft.Pairs {
 		if u.sites[pair.Cluster] == nil {
 			u.sites[pair.Cluster] = pair.site
 			u.saveSite(pair.site)
 		}
-		u.saveStep(pair, pair.Newest())
+		putEncoded(u, stepKey(pair, app.Newest), steps[i])
 		u.postRequired(pair)
 		mayWaive := submission.Abandon || submission.Required && draft.Generation.Change != 0 || slices.ContainsFunc(pair.Steps, func(s Step) bool { return s.Abandoned })
 		if stored := u.Pair(pair.Cluster, pair.App); stored != nil && !mayWaive {
@@ -391,6 +399,7 @@ func (u *update) save(submit Submit, draft Draft) {
 			u.waiveWithCode(pair)
 		}
 	}
+	putPairs()
 	u.withdraw(app, draft.Generation)
 	u.restoreTies(app.Name, draft.Generation)
 	u.reviveInterims(app.Name, draft.Generation)

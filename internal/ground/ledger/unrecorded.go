@@ -25,5 +25,5 @@ func (l *Ledger) Unrecorded(cluster string) (pairs []*Pair) {
 // forgot reports whether a cluster has reported an app that the ledger never sent it.
 func (l *Ledger) forgot(cluster, app string) bool {
 	site := l.sites[cluster]
-	return site != nil && site.pairs[app] == nil && newestIn(statusOf(site.Report, app)) > 0
+	return site != nil && site.pairs[app] == nil && newestIn(new(statusOf(site.Report, app))) > 0
 }

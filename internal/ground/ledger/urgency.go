@@ -14,6 +14,8 @@ type Lane int
 const (
 	// UrgentLane has urgent submissions, and steering: a pause may be what stops a bad release.
 	UrgentLane Lane = iota
+	// PressingLane has the reports of sites with an urgent generation open. No command shows that by itself.
+	PressingLane
 	OperatorsLane
 	// SitesLane has the reports, and whatever else has no caller.
 	SitesLane

@@ -180,9 +180,13 @@ func (r *run) addGround(self spec.Site) {
 				return nil
 			}
 			trust := r.openCustody(n, p, self, custody.Config{LAN: net, Patches: n.depot})
+			wide := 0
+			if r.asWide {
+				wide = 1
+			}
 			n.ground, err = ground.New(ground.Config{
 				Loop: p, KV: p.KV(), Net: net, Index: place, Seating: n.seating, Depot: n.depot, Files: p.Blobs(), Crates: &r.catalog.Shelf, Node: n.custody, Keys: trust,
-				Fleet: r.scenario.Fleet, AdminToken: digest.Of([]byte(r.authority.AdminToken())),
+				Fleet: r.scenario.Fleet, AdminToken: digest.Of([]byte(r.authority.AdminToken())), Wide: wide,
 			})
 			if err == nil {
 				n.reader = r.newReader(p, n.ground, place)

@@ -36,9 +36,20 @@ type cluster struct {
 }
 
 type app struct {
-	wanted, running message.Intent
+	wanted, running intent
 	// outcomes are unconfirmed, each with the index of the report that first had it.
 	outcomes []outcome
+}
+
+// intent is what a stand-in keeps of one. A million whole ones would not fit beside the rest.
+type intent struct {
+	App        string
+	Generation uint64
+	Revision   uint32
+	Paused     bool
+	Release    digest.Sum
+	Keep       []digest.Short
+	Hash       digest.Short
 }
 
 type outcome struct {
@@ -74,8 +85,9 @@ func (c *cluster) changed() {
 	c.soon.Within(reportDelay)
 }
 
-func (c *cluster) receiveIntent(intent message.Intent) {
-	intent = intent.Unguard()
+func (c *cluster) receiveIntent(whole message.Intent) {
+	whole = whole.Unguard()
+	intent := intent{whole.App, whole.Generation, whole.Revision, whole.Paused, whole.Release, whole.Keep, whole.Hash()}
 	a := c.apps[intent.App]
 	if a == nil {
 		a = &app{}
@@ -94,7 +106,7 @@ func (c *cluster) step() {
 	for _, a := range c.apps {
 		if next := a.wanted; next.Generation > a.running.Generation && !next.Paused && c.held[next.Release.Short()] {
 			a.running, c.news = next, true
-			a.outcomes = append(a.outcomes, outcome{message.Outcome{Generation: next.Generation, State: message.Running, Time: c.loop.Now().Unix(), Intent: next.Hash()}, c.index + 1})
+			a.outcomes = append(a.outcomes, outcome{message.Outcome{Generation: next.Generation, State: message.Running, Time: c.loop.Now().Unix(), Intent: next.Hash}, c.index + 1})
 			c.truth.ran(pair{next.App, c.member.Name}, next.Generation, next.Release)
 		}
 		keep = append(append(keep, a.wanted.Keep...), a.wanted.Release.Short(), a.running.Release.Short())
@@ -141,14 +153,14 @@ func (c *cluster) report() message.Report {
 func (a *app) status() message.AppStatus {
 	status := message.AppStatus{App: a.wanted.App}
 	if now := a.running; now.Generation > 0 {
-		status.Generation, status.Intent, status.Release = now.Generation, now.Hash(), now.Release.Short()
+		status.Generation, status.Intent, status.Release = now.Generation, now.Hash, now.Release.Short()
 		status.State, status.Healthy, status.Replicas = message.Running, 1, 1
 	}
 	for _, o := range a.outcomes {
 		status.Outcomes = append(status.Outcomes, o.Outcome)
 	}
 	if next := a.wanted; next.Generation > status.Generation {
-		waiting := message.Waiting{Generation: next.Generation, Revision: next.Revision, Intent: next.Hash(), Reason: message.ForRelease}
+		waiting := message.Waiting{Generation: next.Generation, Revision: next.Revision, Intent: next.Hash, Reason: message.ForRelease}
 		if next.Paused {
 			waiting.Reason = message.ForResume
 		}

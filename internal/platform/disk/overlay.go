@@ -3,6 +3,7 @@ package disk
 import (
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/google/btree"
 )
@@ -15,6 +16,8 @@ type Overlay struct {
 	places  map[string]int
 	// sorted has their keys, once a scan has met more than mostUnsorted.
 	sorted *btree.BTreeG[string]
+	// sorting lets several goroutines scan at once, while none writes.
+	sorting sync.Mutex
 }
 
 const mostUnsorted = 64
@@ -93,6 +96,8 @@ func (o *Overlay) ScanFrom(prefix, start string, visit func(key string, value []
 
 // changedFrom lists the changed keys that a scan covers, in order.
 func (o *Overlay) changedFrom(prefix, start string) (keys []string) {
+	o.sorting.Lock()
+	defer o.sorting.Unlock()
 	if o.sorted == nil && len(o.changes) > mostUnsorted {
 		o.sorted = btree.NewOrderedG[string](16)
 		for _, change := range o.changes {

@@ -89,7 +89,7 @@ type ability struct {
 
 func newAbility(g *Group) ability {
 	return ability{
-		hearing:      newHearing(),
+		hearing:      newHearing(g.loop),
 		ignoredUntil: map[uint64]time.Duration{}, ignoredFor: map[uint64]time.Duration{}, cutOffAt: map[int]time.Duration{},
 		reconsider: loop.NewAlarm(g.loop, g.wake),
 	}

@@ -1,6 +1,10 @@
 package replica
 
-import "time"
+import (
+	"time"
+
+	"lodestar/internal/platform/loop"
+)
 
 const (
 	// A replica has missed a neighbour if it hears nothing from it between
@@ -18,12 +22,17 @@ type hearing struct {
 	heard, told, missed, deafUntil map[uint64]time.Duration
 	// heardAny is the latest in heard.
 	heardAny time.Duration
+	// behind is as JudgeBehind gave it.
+	behind func(neighbour uint64, then func())
 }
 
-func newHearing() hearing {
+func newHearing(l loop.Loop) hearing {
 	none := func() map[uint64]time.Duration { return map[uint64]time.Duration{} }
-	return hearing{heard: none(), told: none(), missed: none(), deafUntil: none()}
+	return hearing{heard: none(), told: none(), missed: none(), deafUntil: none(), behind: func(_ uint64, then func()) { l.Spare(then) }}
 }
+
+// JudgeBehind gives the way to wait until all that has arrived from a neighbour has been heard, however busy the loop is.
+func (h *hearing) JudgeBehind(behind func(neighbour uint64, then func())) { h.behind = behind }
 
 // noteBundle reports whether that ends a deafness.
 func (h *hearing) noteBundle(neighbour uint64, now time.Duration) (cured bool) {
@@ -84,8 +93,7 @@ func (g *Group) checkHearing(neighbour uint64) {
 		return
 	}
 	g.loop.After(g.wall(hearingAfter), func() {
-		// Datagrams wait as spare work, so this comes after all that have arrived, however busy the loop is.
-		g.loop.Spare(func() {
+		g.behind(neighbour, func() {
 			if g.judge(neighbour, since, g.loop.Elapsed(), g.route.leader() == g.index) {
 				g.wake()
 			}

@@ -1,0 +1,78 @@
+package custody
+
+import "lodestar/internal/platform/loop"
+
+const (
+	// mostBookers leaves the loop a core, and bounds the copies of regions that are in memory. Urgent work has one more.
+	mostBookers = 4
+	// A worker is given regions until they have bookedTogether jobs, so that small ones share the wait for the loop.
+	bookedTogether = 1024
+)
+
+// bookers has workers book regions. A release to all sites wakes thousands of links at once. If each
+// copied its region there and then, no other link could send until all had. A region is copied only when
+// a worker is free, so a node that is behind books it once for all the news that came meanwhile.
+type bookers struct {
+	loop    loop.Loop
+	waiting map[*regionState]apartBooking
+	// line and pressing give their order. Either may name one that has been booked by the other.
+	line, pressing []*regionState
+	working        int
+	next           *loop.Alarm
+}
+
+// apartBooking is one region's. begin is called on the loop, and its results are as for Loop.Go.
+type apartBooking struct {
+	jobs  int
+	begin func() (work, done func())
+}
+
+func newBookers(l loop.Loop) *bookers {
+	b := &bookers{loop: l, waiting: map[*regionState]apartBooking{}}
+	b.next = loop.NewAlarm(l, b.dispatch)
+	return b
+}
+
+func (b *bookers) add(region *regionState, booking apartBooking) {
+	b.waiting[region], b.line = booking, append(b.line, region)
+	b.next.Spare()
+}
+
+// hurry puts a region that waits before those that have no urgent work.
+func (b *bookers) hurry(region *regionState) {
+	if _, waits := b.waiting[region]; waits {
+		b.pressing = append(b.pressing, region)
+		b.next.Spare()
+	}
+}
+
+func (b *bookers) dispatch() {
+	line, most := &b.line, mostBookers
+	if len(b.pressing) > 0 {
+		line, most = &b.pressing, mostBookers+1
+	}
+	if b.working >= most || len(*line) == 0 {
+		return
+	}
+	var works, dones []func()
+	for jobs := 0; jobs < bookedTogether && len(*line) > 0; *line = (*line)[1:] {
+		if booking, waits := b.waiting[(*line)[0]]; waits {
+			delete(b.waiting, (*line)[0])
+			work, done := booking.begin()
+			works, dones, jobs = append(works, work), append(dones, done), jobs+booking.jobs
+		}
+	}
+	b.working++
+	b.loop.Go(func() { callAll(works) }, func() {
+		b.working--
+		callAll(dones)
+		b.next.Spare()
+	})
+	b.next.Spare()
+}
+
+func callAll(list []func()) {
+	for _, f := range list {
+		f()
+	}
+}
