@@ -20,6 +20,7 @@ To learn the design, begin with [custody](custody-by-state.md), [scheduling](sch
 - [Splitting the ground's loop](splitting-the-loop.md)
 - [The ground at 200,000 rows](full-size-ground.md)
 - [Twenty thousand sites on one ground](twenty-thousand-sites.md)
+- [Forty thousand sites, and a million rows](forty-thousand-sites.md)
 - [A rollout over thousands of machines](wide-rollouts.md)
 - [2,000 real sites, and other runs on many machines](real-sites.md)
 - [Retention](retention.md)
