@@ -20,6 +20,8 @@ To learn the design, begin with [custody](custody-by-state.md), [scheduling](sch
 - [Splitting the ground's loop](splitting-the-loop.md)
 - [The ground at 200,000 rows](full-size-ground.md)
 - [Twenty thousand sites on one ground](twenty-thousand-sites.md)
+- [Forty thousand sites, and a million rows](forty-thousand-sites.md)
+- [A rollout over thousands of machines](wide-rollouts.md)
 - [2,000 real sites, and other runs on many machines](real-sites.md)
 - [Retention](retention.md)
 - [Deciding quota inside the state machine](quota.md)
@@ -76,6 +78,7 @@ To learn the design, begin with [custody](custody-by-state.md), [scheduling](sch
 - [How hard to try, and how large it will be](effort-and-guesses.md)
 - [Choosing an effort](choosing-an-effort.md)
 - [True prices of an effort](true-prices.md)
+- [Fewer bytes in first installs](first-installs.md)
 - [Building on every computer](builders.md)
 - [Builders add up](builders-add-up.md)
 - [One large program on every core](large-programs.md)
@@ -162,6 +165,7 @@ To learn the design, begin with [custody](custody-by-state.md), [scheduling](sch
 - [Webhooks for Alertmanager, PagerDuty and Slack](webhook-formats.md)
 - [A webhook that refuses one event](refused-webhooks.md)
 - [Applying a directory](apply.md)
+- [Each cluster's own values](own-values.md)
 - [Alerts: found from the views, noted in the ledger](alerts.md)
 - [A logbook that comes unasked](logbook.md)
 - [Warnings at submission](warnings.md)
