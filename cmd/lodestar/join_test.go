@@ -115,7 +115,9 @@ func TestASiteJoinsWithNoRootKeyAndASpareWithNoLink(t *testing.T) {
 	stranger, _ := writeKey(t, "stranger")
 	k.says(3, "not one of the fleet's signers", "ticket", "aurora", "--key", stranger)
 	ticket, crew := k.ticket("aurora"), k.ticket("aurora", "--agents-only")
-	if !slices.ContainsFunc(ask[[]api.Alert](in, "alerts"), func(a api.Alert) bool { return a.Kind == api.AppLacking && strings.Contains(a.Subject+a.Message, "aurora") }) {
+	if !slices.ContainsFunc(ask[[]api.Alert](in, "alerts"), func(a api.Alert) bool {
+		return a.Kind == api.AppLacking && strings.Contains(a.Subject+a.Message, "aurora")
+	}) {
 		t.Errorf("no alert names the new site:\n%s", in.operate("alerts"))
 	}
 
