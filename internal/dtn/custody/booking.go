@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// replanGap is how soon after news a queue is made again, and urgentGap after news of urgent work.
+	// replanGap is how soon after news a busy link's queue is made again, and urgentGap after news of urgent work.
 	replanGap, urgentGap = 3 * time.Second, time.Second / 2
 	// gapForEachPatch leaves a node with very many patches most of its time for moving them.
 	gapForEachPatch = 50 * time.Microsecond
@@ -33,16 +33,16 @@ const (
 type regionState struct {
 	// changes counts the news that could alter what to send.
 	changes uint64
-	// pressing is that count when urgent work last came.
-	pressing uint64
-	usage    schedule.Usage
-	order    schedule.Order
+	// grown is that count when work last came, and pressing when urgent work did.
+	grown, pressing uint64
+	usage           schedule.Usage
+	order           schedule.Order
 	// booking is the latest, and bookedAt the count of changes when it was made.
 	booking  *schedule.Booking
 	bookedAt uint64
 	// outdated is that count when the links last changed, so that no earlier booking is recent.
 	outdated uint64
-	// working is set while a worker books it.
+	// working is set while it waits for a worker, or one books it.
 	working bool
 	// reviewed is when its clusters were last looked at for dormant and stalled jobs.
 	reviewed time.Duration
@@ -206,7 +206,7 @@ func (n *Node) stands(peer *peer, r *fleet.Region) bool {
 	} else if lane.planned != state.changes {
 		life = min(life, lane.gap)
 	}
-	wait := lane.plannedAt + n.lifeIfFed(peer, r, life) - n.loop.Elapsed()
+	wait := lane.plannedAt + n.lifeIfIdle(peer, r, life) - n.loop.Elapsed()
 	if !lane.fresh || wait <= 0 {
 		return false
 	}
@@ -216,11 +216,23 @@ func (n *Node) stands(peer *peer, r *fleet.Region) bool {
 	return true
 }
 
-// bookApart has a worker book a region.
+// bookApart has a worker book a region. One with urgent work waits for no other.
 func (n *Node) bookApart(r *fleet.Region) {
 	state := n.state(r)
 	if state.working {
 		return
+	}
+	state.working = true
+	n.bookers.add(state, apartBooking{r.Jobs(), func() (work, done func()) { return beginBooking(n, r, state) }})
+	if state.bookedAt < state.pressing {
+		n.bookers.hurry(state)
+	}
+}
+
+// beginBooking copies a region for a worker.
+func beginBooking(n *Node, r *fleet.Region, state *regionState) (work, done func()) {
+	if n.regions[r] != state {
+		return func() {}, func() {} // the fleet has changed, and the region with it
 	}
 	book, changes, plan := schedule.Detach(n.input(r)), state.changes, n.fleet.Plan
 	contacts := map[*fleet.Site]time.Time{}
@@ -228,11 +240,10 @@ func (n *Node) bookApart(r *fleet.Region) {
 		n.peers[s.Node].lane(r).meanwhile, contacts[s] = map[*pieces.Patch]span.Set{}, s.Contact.Start
 	}
 	var made schedule.Round
-	state.working = true
-	n.loop.Go(func() { made = book() }, func() {
+	return func() { made = book() }, func() {
 		state.working = false
 		if n.regions[r] != state {
-			return // the fleet has changed, and the region with it
+			return
 		}
 		for s, start := range contacts {
 			if !s.Open || !s.Contact.Start.Equal(start) {
@@ -249,7 +260,7 @@ func (n *Node) bookApart(r *fleet.Region) {
 				n.links.Wake(s.Node)
 			}
 		}
-	})
+	}
 }
 
 // takeRound is given the region's count of changes when the booking began.

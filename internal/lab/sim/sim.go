@@ -46,6 +46,7 @@ type Script struct {
 	Lies     []Lie
 	// Rotations are in order of time.
 	Rotations []Rotation
+	Rekeyings []Rekeying `json:",omitempty"`
 	// Plans, in order of time, replace the scenario's plan in what nodes are
 	// told. They are installed with the first.
 	Plans     []Replan
@@ -68,6 +69,7 @@ type Script struct {
 	// Rescues lets a crew override keepers of its own accord.
 	Rescues    bool       `json:",omitempty"`
 	Workshop   *Workshop  `json:",omitempty"`
+	Rush       *Rush      `json:",omitempty"`
 	NeverAhead NeverAhead `json:",omitempty"`
 	// Offers are for the apps of Commands.
 	Offers  []scenario.Offer `json:",omitempty"`
@@ -181,6 +183,7 @@ type run struct {
 	neverAhead  NeverAhead
 	aheadFailed bool
 	pipeline    *pipeline
+	locksmith   *locksmith
 
 	// files, if a test sets it, replaces every machine's.
 	files agent.DataFiles
@@ -219,12 +222,16 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) (outcome *O
 // schedule sets the people going, and the flips.
 func (r *run) schedule(script Script) {
 	r.rotate(r.scenario.Fleet, script.Rotations)
+	r.locksmith.play(script.Rekeyings)
 	r.replan(script.Plans)
 	if script.Grants != nil {
 		r.provider = &provider{run: r, terms: *script.Grants, granted: r.scenario}
 	}
 	r.scheduleRestore(script.Restore)
 	r.playReplacements()
+	if script.Rush != nil {
+		r.world.At(script.Rush.At, (&rusher{run: r, Rush: *script.Rush}).begin)
+	}
 	r.playUpgrades()
 	r.playFlips(script.Flips)
 	r.tampered = len(script.Flips)+len(script.Copies)+len(script.Growths) > 0
@@ -267,9 +274,13 @@ func newRun(s *scenario.Scenario, options Options) *run {
 	r.upgrades, r.plannedJobs = upgrades{planned: options.Upgrades}, options.Jobs
 	r.catalog, r.snapshots = simdepot.NewCatalog(withScriptApps(s, options.Script)), map[uint64][]snapshot{}
 	r.catalog.Nominal, r.workshop = options.NominalCosts, options.Workshop
+	if r.workshop != nil {
+		r.catalog.Lenders = r.workshop.Lenders
+	}
 	r.rescues, r.commanded, r.near = options.Rescues, len(options.Commands) > 0, options.Near
 	r.reserving = slices.ContainsFunc(options.Commands, func(c usage.Command) bool { return c.Settings.GPUs+c.Settings.Memory > 0 })
 	r.spareKeys, r.asWide = spareKeys(options.Rotations), options.AsWide
+	r.locksmith = newLocksmith(r, options.Script)
 	r.neverAhead, r.regions = options.NeverAhead, options.Regions
 	r.board = play.NewBoard(&r.log)
 	if ahead := lookahead(s, options); ahead > 0 {
@@ -378,6 +389,7 @@ func (r *run) finish() *Outcome {
 	r.checkOutboxes()
 	r.findings = append(r.findings, unnoticedImages(r)...)
 	r.checkShares()
+	r.locksmith.check()
 	r.checkHealed()
 	r.checkLogbooks()
 	outcome := &Outcome{Result: r.check(), Events: r.events(), Faults: r.played, Decisions: r.decider.ops, Callbacks: r.world.Events()}
