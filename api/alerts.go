@@ -57,6 +57,8 @@ const (
 	QuotaFull         AlertKind = "quota-full"
 	BuilderDown       AlertKind = "builder-down"
 	BuildersBehind    AlertKind = "builders-behind"
+	KeyWaits          AlertKind = "key-pending"
+	TicketNeeded      AlertKind = "ticket-needed"
 	BackupOld         AlertKind = "backup-old"
 	WebhookFailing    AlertKind = "webhook-failing"
 )
@@ -69,7 +71,7 @@ var AlertKinds = []AlertKind{
 	HoldLost, DataLost, DataInDoubt,
 	RolloutFailed, RolloutStuck, AppDegraded, AppRestarting, AppWasDown, JobFailed, MetricsMissing, AppMissing, GenerationLost, ReleaseGone, AppLacking, ClusterHeld, RolloutHalted,
 	OutboxStuck, OutboxFull, OutboxLate,
-	StandbyDown, ZoneShared, BuilderDown, BuildersBehind, DiskFilling, PlanEnding, ContactWanted, RelayFull, QuotaFull, BackupOld, WebhookFailing,
+	StandbyDown, ZoneShared, BuilderDown, BuildersBehind, DiskFilling, PlanEnding, ContactWanted, RelayFull, QuotaFull, KeyWaits, TicketNeeded, BackupOld, WebhookFailing,
 }
 
 // Alert is one thing that needs a person. Its kind and subject identify it.

@@ -15,8 +15,8 @@ groups:
       - alert: LodestarBroken
         expr: |
           max by (kind, subject, app, cluster) (
-            lodestar_alert{cause="", kind!~"standby-down|zone-shared|builder-down|builders-behind|plan-ending|contact-wanted|relay-full|quota-full|cluster-held|rollout-halted"}
-            or max_over_time(lodestar_alert{cause="", kind!~"standby-down|zone-shared|builder-down|builders-behind|plan-ending|contact-wanted|relay-full|quota-full|cluster-held|rollout-halted"}[2m]) and on () absent(lodestar_alerts))
+            lodestar_alert{cause="", kind!~"standby-down|zone-shared|builder-down|builders-behind|plan-ending|contact-wanted|relay-full|quota-full|key-pending|ticket-needed|cluster-held|rollout-halted"}
+            or max_over_time(lodestar_alert{cause="", kind!~"standby-down|zone-shared|builder-down|builders-behind|plan-ending|contact-wanted|relay-full|quota-full|key-pending|ticket-needed|cluster-held|rollout-halted"}[2m]) and on () absent(lodestar_alerts))
         for: 3m
         labels: {severity: critical}
         annotations:
@@ -26,8 +26,8 @@ groups:
       - alert: LodestarNeedsAPerson
         expr: |
           max by (kind, subject, app, cluster) (
-            lodestar_alert{cause="", kind=~"standby-down|zone-shared|builder-down|builders-behind|plan-ending|contact-wanted|relay-full|quota-full|cluster-held|rollout-halted"}
-            or max_over_time(lodestar_alert{cause="", kind=~"standby-down|zone-shared|builder-down|builders-behind|plan-ending|contact-wanted|relay-full|quota-full|cluster-held|rollout-halted"}[2m]) and on () absent(lodestar_alerts))
+            lodestar_alert{cause="", kind=~"standby-down|zone-shared|builder-down|builders-behind|plan-ending|contact-wanted|relay-full|quota-full|key-pending|ticket-needed|cluster-held|rollout-halted"}
+            or max_over_time(lodestar_alert{cause="", kind=~"standby-down|zone-shared|builder-down|builders-behind|plan-ending|contact-wanted|relay-full|quota-full|key-pending|ticket-needed|cluster-held|rollout-halted"}[2m]) and on () absent(lodestar_alerts))
         for: 15m
         labels: {severity: warning}
         annotations:

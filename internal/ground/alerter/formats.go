@@ -85,6 +85,7 @@ func clip(text string, bytes int) string {
 // warnings are the kinds that can wait for the morning: nothing has failed, or another alert says so if it has.
 var warnings = []api.AlertKind{
 	api.Budget, api.MachineDown, api.DiskFilling, api.OutboxLate, api.ClusterHeld, api.MetricsMissing, api.AppLacking, api.StandbyDown, api.ZoneShared, api.BuilderDown, api.BuildersBehind, api.PlanEnding, api.ContactWanted, api.RelayFull, api.QuotaFull,
+	api.KeyWaits, api.TicketNeeded,
 }
 
 // severity follows from the kind alone, since to Alertmanager other labels are another alert.

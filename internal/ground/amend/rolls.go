@@ -92,7 +92,9 @@ func (f *filer) file(site message.Member) {
 		f.groundRoll = roll
 	}
 	next := ledger.Roll{Node: site.Node, Revision: stored.Revision + 1, Statements: roll.Statements(f.groundRoll), Keys: dated(roll, stored, f.now)}
-	if len(next.Statements) > 0 && (!sameStatements(next.Statements, stored.Statements) || !slices.Equal(next.Keys, stored.Keys)) {
+	next.Fragile = !roll.OutlastsAWipe(f.groundRoll)
+	same := sameStatements(next.Statements, stored.Statements) && slices.Equal(next.Keys, stored.Keys) && next.Fragile == stored.Fragile
+	if len(next.Statements) > 0 && !same {
 		f.Filing.Rolls = append(f.Filing.Rolls, next)
 		f.describe(site.Name, before, roll)
 	}

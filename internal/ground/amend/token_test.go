@@ -101,7 +101,6 @@ func TestAFileChangesWhatItsDirectoryWould(t *testing.T) {
 
 func TestATokenAloneAddsNoKeyAndStrandsNoSite(t *testing.T) {
 	for refusal, edit := range map[string][]string{
-		"cannot add its key":              newSite,
 		"cannot give it version 2":        {"keyVersion: 1", "keyVersion: 2"},
 		"a replaced key cannot come back": {"keyVersion: 1", "keyVersion: 0"},
 		"keeps its name, number and role": {"node: 3", "node: 7"},
@@ -119,6 +118,28 @@ func TestATokenAloneAddsNoKeyAndStrandsNoSite(t *testing.T) {
 	restored.facts.Installed = map[contact.Node]uint32{4: 1}
 	_, err := restored.apply(file(ships(t)))
 	expect(t, "a backup with an earlier key", err, "a key that was replaced")
+}
+
+func TestAFileAddsASiteThatNobodyCanSpeakFor(t *testing.T) {
+	grown := ships(t, newSite...)
+	input := file(grown)
+	input.Members = wire.Encode(keys.SeededAuthority(2).Members(grown))
+	draft, err := start(ships(t)).apply(input)
+	if added, _ := draft.Charter.Member(5); err != nil || !reflect.DeepEqual(added.Keys, keys.NoKeys()) {
+		t.Errorf("the new site has the keys %+v: %v", added.Keys, err)
+	}
+
+	members := authority.Members(grown)
+	members[2].Keys.Signing, members[2].Keys.Ticketed = keys.NoKeys().Signing, true
+	input = directory(ships(t), grown)
+	input.Members, input.Endorsement = wire.Encode(members), nil
+	_, err = start(ships(t)).apply(input)
+	expect(t, "with only a key for its hops", err, "cannot add its key")
+
+	earlier := start(ships(t))
+	earlier.charter.Members[0].Level = level.Third
+	_, err = earlier.apply(file(grown))
+	expect(t, "at a ground that may go back to 3.1", err, "cannot add its key")
 }
 
 func TestOnlyTheRootAddsASite(t *testing.T) {

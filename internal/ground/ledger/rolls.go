@@ -20,6 +20,8 @@ type Roll struct {
 	Statements []signing.Statement `cbor:"3,keyasint"`
 	// Keys follow from those. They spare a reader the signatures.
 	Keys []RollKey `cbor:"4,keyasint,omitempty"`
+	// Fragile is set unless signing.Roll.OutlastsAWipe.
+	Fragile bool `cbor:"5,keyasint,omitempty"`
 }
 
 // RollKey is a signing.Entry.

@@ -248,6 +248,12 @@ func (s *Server) addFleet() {
 		func(caller api.Caller, query api.KeyQuery, done func([]api.SiteKeys, error)) {
 			ground.SiteKeys(s.ground, caller, query, done)
 		})
+	type siteName struct {
+		Name string `query:"name" required:"true"`
+	}
+	route(s, http.MethodGet, "/v1/keys/site", "keys-of-site", "One site's tickets and members", func(caller api.Caller, in siteName, done func(api.SiteKeys, error)) {
+		ground.SiteKeys(s.ground, caller, api.KeyQuery{Sites: []string{in.Name}}, func(sites []api.SiteKeys, err error) { done(append(sites, api.SiteKeys{})[0], err) })
+	})
 	read(s, "/v1/keys/open", "open-keys", "The sites that lack a ticket, and the keys that are pending", func(view status.View, _ nothing) (api.OpenKeys, error) { return status.OpenKeys(view) })
 	write(s, http.MethodPost, "/v1/replicas/replace", "replace-replica", "Give a replica's place to another computer", s.ground.ReplaceReplica)
 	write(s, http.MethodPost, "/v1/replicas/standby", "set-standby", "Add, move or remove the ground's standby", s.ground.SetStandby)

@@ -172,7 +172,7 @@ func (f *findings) appendSite(alerts []api.Alert, v View, site *ledger.Site) []a
 func (v View) findSite(site *ledger.Site) *siteFindings {
 	found := &siteFindings{steady: v.lossAlerts(site)}
 	if !site.RelayOrGround {
-		found.own = slices.Concat(v.clusterAlerts(site), v.diskAlerts(site), lossAlerts(v.Ledger, site))
+		found.own = slices.Concat(v.clusterAlerts(site), v.diskAlerts(site), lossAlerts(v.Ledger, site), keyAlerts(v, site))
 	}
 	for _, pair := range site.Pairs() {
 		if v.isRestless(pair) {

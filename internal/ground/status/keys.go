@@ -32,6 +32,21 @@ func OpenKeys(v View) (api.OpenKeys, error) {
 	return open, nil
 }
 
+// keyAlerts are for a cluster whose keys need a signer.
+func keyAlerts(v View, site *ledger.Site) (alerts []api.Alert) {
+	roll := ledger.RollOf(v.Ledger, v.Ledger.Fleet().Node(site.Name))
+	alert := api.Alert{Subject: site.Name, Cluster: site.Name, Since: v.now}
+	if at := slices.IndexFunc(roll.Keys, func(key ledger.RollKey) bool { return !key.Good && !key.Revoked }); at >= 0 {
+		alert.Kind, alert.Message = api.KeyWaits, roll.Keys[at].Grant.Describe()+", is not believed; run `lodestar keys approve` if you know it, and otherwise `keys revoke`"
+		alerts = append(alerts, alert)
+	}
+	if roll.Fragile {
+		alert.Kind, alert.Message = api.TicketNeeded, "no good ticket opens all its secrets, so the loss of its controllers would lose them; make one with `lodestar ticket`, and let the site hear of it"
+		alerts = append(alerts, alert)
+	}
+	return alerts
+}
+
 func listedKey(site string, key ledger.RollKey) api.Key {
 	row := api.Key{Site: site, Name: key.Grant.Name, Kind: key.Grant.Kind.String(), Key: key.Grant.Key.String(), State: api.KeyPending}
 	switch {

@@ -61,6 +61,8 @@ func (e *editor) request() api.NewFleet {
 	switch e.step {
 	case addingAKey:
 		fleet.Clusters = append(slices.Clip(fleet.Clusters), spec.Cluster{Site: spec.Site{Name: "intruder", Node: 1 << 30}, Machines: 1, Quota: 1})
+		// A file would add it with no key. This is a directory that the root has not signed.
+		return api.NewFleet{Fleet: fleet, Members: wire.Encode(e.run.authority.Members(fleet)), RevokeKey: slices.Sorted(maps.Keys(fleet.Nodes()))}
 	case comparing:
 		return api.NewFleet{Fleet: fleet, Members: wire.Encode(e.run.authority.Members(fleet)), DryRun: true}
 	}
@@ -76,7 +78,7 @@ func (e *editor) answered(amendment api.Amendment, err error) {
 	lostAKey := e.run.vouched && e.run.spareKeys > 0 && api.KindOf(err) == api.Forbidden
 	switch {
 	case e.step == addingAKey && api.KindOf(err) != api.Forbidden:
-		panic(fmt.Sprintf("a fleet file with a new site was answered with %v, %v", amendment.Changes, err))
+		panic(fmt.Sprintf("a new site's key, on a token alone, was answered with %v, %v", amendment.Changes, err))
 	case e.step == applying && lostAKey: // only the directory can bring that back
 		e.step = edited
 	case e.step == applying && err != nil:

@@ -21,7 +21,9 @@ var NoKeys = sync.OnceValue(func() message.PublicKeys {
 })
 
 // AwaitsTicket reports whether a site has NoKeys.
-func AwaitsTicket(site message.Member) bool { return site.Keys.Signing == NoKeys().Signing }
+func AwaitsTicket(site message.Member) bool {
+	return site.Keys.Ticketed && site.Keys.Signing == NoKeys().Signing && site.Keys.Exchange == [32]byte{} && site.Keys.Version == 0
+}
 
 // SiteKeys are what the charter has for a site whose first ticket this is.
 func (t Ticket) SiteKeys() (message.PublicKeys, error) {

@@ -61,6 +61,8 @@ const kinds = {
   'builders-behind': ['degraded', 'Builders behind', 'backlog of patches', 'backlogs of patches'],
   'relay-full': ['degraded', 'Nearly full', 'relay nearly full', 'relays nearly full'],
   'quota-full': ['degraded', 'Quota', 'quota nearly used', 'quotas nearly used'],
+  'key-pending': ['degraded', 'Key pending', 'with a pending key'],
+  'ticket-needed': ['degraded', 'Needs a ticket', 'needs a ticket', 'need tickets'],
   'webhook-failing': ['degraded', 'Webhook', 'webhook failing', 'webhooks failing'],
 };
 // An app with no healthy instance has the same kind of alert as one that has some.

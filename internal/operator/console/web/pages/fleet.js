@@ -4,7 +4,7 @@ import {changeMachine, decide, doubtText} from '../actions/machine.js';
 import {alertsOf, troubles} from '../alerts.js';
 import {withQuery} from '../api.js';
 import {h} from '../dom.js';
-import {signersCard} from '../signers.js';
+import {signersCard, siteKeysCard} from '../signers.js';
 import {byName, count, labelsOf, names, relative, size} from '../format.js';
 import {freezesCard} from '../freezes.js';
 import {levelsCard} from '../levels.js';
@@ -73,6 +73,7 @@ export function clusterPage({name = ''}) {
       'App': row => appLink(row.app, name), 'Desired': desiredBadge,
       'Last report': row => lastSeen(row), 'Age': row => age(sightingOf(row)), 'Should run': landing, 'Why': reasonOf,
     }))),
+    hasRole('admin') && siteKeysCard(name),
   ];
 }
 
