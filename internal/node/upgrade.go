@@ -48,7 +48,17 @@ func (p *process) checkProgram(want upgrade.Want) error {
 	if p.HasRun(want.Release) {
 		return nil
 	}
-	return p.ring.CheckSigned(spec.SelfApp, want.Release, want.Spec)
+	if err := p.ring.CheckSigned(spec.SelfApp, want.Release, want.Spec); err != nil {
+		return err
+	}
+	newest, err := p.ring.LaterProgram(p.NewestSignature(), want.Spec)
+	if err != nil {
+		return err
+	}
+	if err := p.NoteSignature(newest); err != nil {
+		p.log.Warn("cannot note the newest program's signature beside node.yaml", "error", err)
+	}
+	return nil
 }
 
 // group reaches the site's replicas.

@@ -2,7 +2,6 @@ package draw
 
 import (
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"lodestar/internal/lab/sim"
@@ -11,9 +10,8 @@ import (
 // drawRekeyings has thieves copy members' disks, and an administrator change the keys of sites of every role.
 func drawRekeyings(c *Case) {
 	d := &drawer{Rand: rand.New(rand.NewPCG(c.Seed, 0x6b657973)), duration: c.Scenario.Duration}
-	// A copy of a site has no files outside its data, a liar would take the marks of hops for bundles, and
-	// a site that joins by ticket has no spare derived key.
-	if len(c.Copies)+len(c.Lies) > 0 || slices.ContainsFunc(c.Rotations, func(r sim.Rotation) bool { return len(r.Sites) > 0 }) || !d.chance(0.15) {
+	// A copy of a site has no files outside its data, and a liar would take the marks of hops for bundles.
+	if len(c.Copies)+len(c.Lies) > 0 || !d.chance(0.15) {
 		return
 	}
 	for range pick(d, 1, 2, 4) {

@@ -12,6 +12,8 @@ type programs struct {
 	Ran []digest.Sum `cbor:"1,keyasint,omitempty"`
 	// Checking is set once the node has begun to ask for signatures.
 	Checking bool `cbor:"2,keyasint,omitempty"`
+	// Newest is the latest signature of any program that the node has agreed to try.
+	Newest []byte `cbor:"610,keyasint,omitempty"`
 }
 
 var programsFile = pemFile[programs]{"programs", "LODESTAR PROGRAMS", 0o644}
@@ -32,6 +34,19 @@ func (n Node) NoteProgram(release digest.Sum) error {
 		return nil
 	}
 	kept.Ran = append(kept.Ran, release)
+	return programsFile.write(n.Dir, kept)
+}
+
+// NewestSignature is what NoteSignature was last given.
+func (n Node) NewestSignature() []byte { return n.programs().Newest }
+
+// NoteSignature replaces that.
+func (n Node) NoteSignature(signature []byte) error {
+	kept := n.programs()
+	if slices.Equal(kept.Newest, signature) {
+		return nil
+	}
+	kept.Newest = signature
 	return programsFile.write(n.Dir, kept)
 }
 

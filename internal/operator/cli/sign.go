@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -62,7 +63,11 @@ func newSign(term *terminal) *cobra.Command {
 }
 
 func buildOf(deploy api.Submission, releases []digest.Sum, secrets []string) signing.Claim {
-	return signing.Claim{Build: new(signing.NewBuild(deploy.App, releases, deploy.Spec, secrets))}
+	build := signing.NewBuild(deploy.App, releases, deploy.Spec, secrets)
+	if deploy.App == spec.SelfApp {
+		build.Signed = time.Now().Unix()
+	}
+	return signing.Claim{Build: &build}
 }
 
 // releasesToSign lists each that a deploy of the file may make, for any cluster.

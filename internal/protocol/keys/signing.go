@@ -39,6 +39,16 @@ func (r *Ring) CheckSigned(app string, release digest.Sum, wanted spec.App) erro
 	return r.known.Load().rules().Check(app, release, wanted)
 }
 
+// LaterProgram is signing.Rules.Later, for a program that CheckSigned has passed. A site that may still go back to
+// release 3.1, whose signatures have no date, takes any.
+func (r *Ring) LaterProgram(newest []byte, wanted spec.App) ([]byte, error) {
+	known := r.known.Load()
+	if !known.members[r.private.Node].TakesKeys() || !known.rules().Requires(wanted) {
+		return newest, nil
+	}
+	return known.rules().Later(newest, wanted.Signature)
+}
+
 // Endorses reports whether the root made a site's replacement key. A replaced key never comes
 // back, so anyone who could name a new one could shut the site out.
 func (r *Ring) Endorses(member message.Member) bool {

@@ -2,8 +2,10 @@ package signing
 
 import (
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"lodestar/internal/content/digest"
 	"lodestar/internal/protocol/spec"
@@ -26,6 +28,8 @@ type Build struct {
 	Varying map[string][]digest.Sum `cbor:"4,keyasint,omitempty"`
 	// Layers say which of those values go together. Without any, all do.
 	Layers []Layer `cbor:"780,keyasint,omitempty"`
+	// Signed is when, in Unix seconds, by its signer's clock. It is set for Lodestar's own, and only ever compared with another's.
+	Signed int64 `cbor:"610,keyasint,omitempty"`
 	// Root is that of a Tree, in place of all but App.
 	Root digest.Sum `cbor:"620,keyasint,omitzero"`
 }
@@ -135,17 +139,34 @@ func (r Rules) Check(name string, release digest.Sum, app spec.App) error {
 	if !r.Takes(app) {
 		return nil
 	}
-	approved, err := wire.Decode[approval](app.Signature)
-	if err != nil {
-		return errUnsigned
-	}
-	if grant := approved.Grant; grant != nil && !slices.ContainsFunc(r.Statements, func(known Statement) bool { return known.compare(*grant) == 0 }) {
-		r = r.With(*grant)
-	}
-	build, err := r.approve(approved.Build)
+	build, err := r.openSignature(app.Signature)
 	if err != nil {
 		return err
 	}
-	build.approval = approved
 	return build.Covers(name, release, app, secretsOf(app))
+}
+
+func (r Rules) openSignature(signature []byte) (Approved, error) {
+	approved, err := wire.Decode[approval](signature)
+	if err != nil {
+		return Approved{}, errUnsigned
+	}
+	if grant := approved.Grant; grant != nil && !slices.ContainsFunc(r.Statements, grant.Is) {
+		r = r.With(*grant)
+	}
+	return r.approve(approved.Build)
+}
+
+// Later gives whichever of two specs' signatures was made later, and refuses the next if it is the earlier. A stolen ground could
+// otherwise send an old program with a known flaw. One whose signer has been revoked bars nothing, so a wrong clock can be undone.
+func (r Rules) Later(newest, next []byte) ([]byte, error) {
+	was, err := r.openSignature(newest)
+	if err != nil {
+		return next, nil
+	}
+	if is, _ := r.openSignature(next); is.Signed < was.Signed {
+		return nil, fmt.Errorf("it was signed before a program that this node has taken since, which %s signed at %s; sign it again to go back to it",
+			was.By.Name, time.Unix(was.Signed, 0).UTC().Format(time.RFC3339))
+	}
+	return next, nil
 }
