@@ -81,6 +81,8 @@ One row for each thing that the brief or the manual says will hold. [The fault r
 | P58 | An app can read neither its node's keys nor another app's files | Rule `apps-are-kept-apart`. `TestAppsReachNothingOfEachOthersOrTheNodes` |
 | P59 | A key that was replaced is never trusted again | `TestAReplacedKeyReadsNothingNew`, `TestALaterCharterBringsBackNoRetiredSiteOrReplacedKey`. Case `restore-keeps-replaced-keys-out` |
 | P60 | One site's keys and data are refused at another | Rule `misdirected-is-refused`. `TestKeysAndDataServeOnlyTheirOwnNode` |
+| P610 | Once its revocation has arrived, the copy of a node's disk reads nothing new, and is not believed | Rule `stolen-disk-is-shut-out`. `TestTheCopyOfARevokedControllerReadsNothingNewAndIsNotBelieved` |
+| P611 | A node joins with a ticket alone, and any site's key changes with no visit | Rules `ticket-brings-secrets`, `rotation-draws-a-key`. `TestASiteJoinsWithNoRootKeyAndASpareWithNoLink`, `TestASilentSiteIsRotatedOverALinkThatWorksOneWay` |
 | P61 | What can take over a machine needs `--privileged`, and sign-on gives a group's roles | `TestRootContainersAndKubernetesAppsNeedAPermission`, `TestARollbackToAPrivilegedSpecNeedsThePermission`, `TestSingleSignOn` |
 
 ## Compatibility and limits

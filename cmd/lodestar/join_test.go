@@ -67,7 +67,7 @@ func secretApp(t *testing.T, version int, more string) string {
 	write(t, filepath.Join(dir, "files", "run.sh"), fmt.Sprintf("[ $WORD = word%d ] && echo $$ >\"$LODESTAR_DATA/pid.%[1]d\"\nexec sleep 600\n", version))
 	write(t, filepath.Join(dir, "word"), fmt.Sprint("word", version))
 	return write(t, filepath.Join(dir, "app.yaml"), "metadata: {name: hello}\nspec: {artifact: files, command: [sh, run.sh], replicas: all, secrets: {WORD: {file: word}}, "+
-		"hooks: {beforeRollout: [\"true\"]}, rollout: {minHealthy: 200ms, deadline: 100h}"+more+"}\n")
+		"rollout: {minHealthy: 200ms, deadline: 100h}"+more+"}\n")
 }
 
 func (k keyed) awaitKey(site, name, state string) (found api.Key) {
@@ -102,7 +102,8 @@ func TestASiteJoinsWithNoRootKeyAndASpareWithNoLink(t *testing.T) {
 	in.install(append(three("ground"), "relay/orbiter")...)
 	k := withSigner(in)
 	must(0, os.Remove(filepath.Join(in.out, "authority.key")))
-	app := secretApp(t, 1, ", targets: {labels: {kind: ship}}")
+	// The hook would fail on a site that took itself for one that has lost its disks.
+	app := secretApp(t, 1, ", hooks: {beforeRollout: [\"true\"]}, targets: {labels: {kind: ship}}")
 	fleet = strings.Replace(fleet, "name: mars,", "name: mars, labels: {kind: ship},", 1)
 	in.operate("fleet", "apply", write(t, filepath.Join(in.dir, "fleet.yaml"), fleet))
 	in.operate("apply", "-f", app)
