@@ -35,6 +35,7 @@ type history struct {
 	statements []signing.Statement
 	roll       func() signing.Roll
 	inUse      func() (signing.SiteKey, bool)
+	needsKey   func() bool
 }
 
 func (h *history) is(origin signing.Origin, statements []signing.Statement) bool {
@@ -56,6 +57,7 @@ func (d *directory) read(origin signing.Origin, statements []signing.Statement) 
 	}
 	h.roll = sync.OnceValue(func() signing.Roll { return rules().Roll(origin, statements) })
 	h.inUse = sync.OnceValues(func() (signing.SiteKey, bool) { return h.roll().InUse(ground.roll()) })
+	h.needsKey = sync.OnceValue(func() bool { return h.roll().NeedsKey(ground.roll()) })
 	return h
 }
 
@@ -122,7 +124,10 @@ func (d *directory) under(charter message.Charter) *directory {
 		if member.Node == ground.Node || known == nil && len(member.Statements) == 0 {
 			continue
 		}
-		statements := signing.Union(known.all(), member.Statements)
+		statements := known.all()
+		if !known.is(member.Origin(), member.Statements) {
+			statements = signing.Union(statements, member.Statements)
+		}
 		if next.fleet != d.fleet || !known.is(member.Origin(), statements) {
 			known = next.read(member.Origin(), statements)
 		}

@@ -21,7 +21,8 @@ type hello struct {
 func (r *Ring) Hello(peer contact.Node) []byte {
 	known := r.known.Load()
 	self := known.members[r.private.Node]
-	if !self.TakesKeys() {
+	// A node that was installed again may have a charter from before its site was raised.
+	if !self.TakesKeys() && !known.held.lacks {
 		return nil
 	}
 	var statements []signing.Statement

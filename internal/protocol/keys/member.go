@@ -58,7 +58,9 @@ func (r *Ring) Untold() []signing.Statement {
 	known := r.known.Load()
 	lists := [][]signing.Statement{signing.Without(known.fleet.all(), signing.Union(known.ground.Statements))}
 	for node, h := range known.sites {
-		lists = append(lists, signing.Without(h.statements, signing.Union(known.members[node].Statements)))
+		if told := known.members[node].Statements; !h.is(h.origin, told) {
+			lists = append(lists, signing.Without(h.statements, signing.Union(told)))
+		}
 	}
 	return signing.Union(lists...)
 }
@@ -227,12 +229,12 @@ func (r *Ring) Drawing(now time.Time) func() ([]signing.Statement, error) {
 	drawer, good := r.memberKey(ground)
 	return func() (drawn []signing.Statement, _ error) {
 		for _, node := range append(slices.Sorted(maps.Keys(known.sites)), ground.Site) {
-			site := known.rollOf(node)
-			if !known.members[node].TakesKeys() || !site.NeedsKey(ground) {
+			if !known.members[node].TakesKeys() || !known.historyOf(node).needsKey() {
 				continue
 			} else if !good {
 				return nil, errors.New("this replica's own key is not a good one; `lodestar keys ground` shows it")
 			}
+			site := known.rollOf(node)
 			next := site.Next(ground, uint64(max(now.Unix(), 0)))
 			drawn = append(drawn, known.state(drawer, next, []heldKey{holding(NewSecret(r.keeping.Random))}, site.Recipients()))
 		}
