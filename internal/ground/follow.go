@@ -6,6 +6,7 @@ import (
 
 	"lodestar/internal/ground/ledger"
 	"lodestar/internal/platform/agenda"
+	"lodestar/internal/platform/loop"
 	"lodestar/internal/protocol/message"
 )
 
@@ -35,6 +36,9 @@ type follower struct {
 	unread int
 	// pairs counts the pending apps of all sites.
 	pairs int
+	// aftermath has, by site, the changes that are put off while reports wait. later lists those sites.
+	aftermath map[string][]ledger.Change
+	later     *putOff[string]
 }
 
 // siteWork is what has changed at one site.
@@ -50,7 +54,25 @@ type siteWork struct {
 func newFollower(g *Ground) *follower {
 	f := &follower{g: g, pending: map[string]*siteWork{}, offered: map[string]map[string]message.Priority{}}
 	f.agenda = agenda.New(g.loop, pairsASlice, f.work)
+	f.aftermath, f.later = map[string][]ledger.Change{}, newPutOff(g.loop, f.reportsWait, func(clusters []string) {
+		for _, cluster := range clusters {
+			if f.aftermath[cluster] != nil {
+				f.workAt(cluster, rankIdle)
+			}
+		}
+	})
 	return f
+}
+
+func (f *follower) reportsWait() bool { return f.g.inbox.age() > loop.Wall(f.g.loop, strainedAfter) }
+
+// isAftermath reports whether nobody waits for what follows from a change: a site has reported, or a pair has settled.
+func (f *follower) isAftermath(change ledger.Change) bool {
+	if f.pending[change.Cluster] != nil {
+		return false
+	}
+	pair := f.g.ledger.Pair(change.Cluster, change.App)
+	return change.Heard || pair != nil && len(pair.Steps) == 1 && pair.Steps[0].Settled() && len(f.g.ledger.Missing(pair)) == 0
 }
 
 func (f *follower) workAt(cluster string, rank int) *siteWork {
@@ -58,11 +80,16 @@ func (f *follower) workAt(cluster string, rank int) *siteWork {
 		f.pending[cluster] = &siteWork{apps: map[string]bool{}}
 	}
 	f.agenda.Add(cluster, rank)
+	for _, change := range f.aftermath[cluster] {
+		f.note(f.pending[cluster], change)
+	}
+	delete(f.aftermath, cluster)
 	return f.pending[cluster]
 }
 
 // add takes changes as ledger.Widest gives them.
 func (f *follower) add(changes []ledger.Change) {
+	behind := f.reportsWait()
 	for _, change := range changes {
 		if change == (ledger.Change{}) {
 			f.addAll()
@@ -76,12 +103,22 @@ func (f *follower) add(changes []ledger.Change) {
 			f.g.retention.tidy.Within(tidyAfter)
 			continue
 		}
-		work := f.workAt(change.Cluster, f.rank(change, len(changes)))
-		if change.App == "" {
-			work.record, work.whole = true, work.whole || !change.Heard
-		} else {
-			f.addApp(work, change.App)
+		if !behind || !f.isAftermath(change) {
+			f.note(f.workAt(change.Cluster, f.rank(change, len(changes))), change)
+			continue
 		}
+		if f.aftermath[change.Cluster] == nil {
+			f.later.add(change.Cluster)
+		}
+		f.aftermath[change.Cluster] = append(f.aftermath[change.Cluster], change)
+	}
+}
+
+func (f *follower) note(work *siteWork, change ledger.Change) {
+	if change.App == "" {
+		work.record, work.whole = true, work.whole || !change.Heard
+	} else {
+		f.addApp(work, change.App)
 	}
 }
 

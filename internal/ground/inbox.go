@@ -72,6 +72,8 @@ type inbox struct {
 	// pressing are from sites with an urgent generation open, and pass line.
 	pressing, line []message.Slot
 	recording      int
+	// later has the slots whose reports only confirm intents, while the leader is strained.
+	later *putOff[message.Slot]
 	// doubted are the waiting slots of sites that may have been revoked. waited is set once patience has rung.
 	doubted  []message.Slot
 	patience *loop.Alarm
@@ -85,10 +87,13 @@ type unread struct {
 	done func()
 	// since is when its slot began to wait.
 	since time.Duration
+	// aside is set while it is put off, and returned once it has been.
+	aside, returned bool
 }
 
 func newInbox(g *Ground) *inbox {
 	in := &inbox{g: g, waiting: map[message.Slot]unread{}}
+	in.later = newPutOff(g.loop, g.gate.isStrained, in.resume)
 	in.patience = loop.NewAlarm(g.loop, func() {
 		in.waited = true
 		in.reconsider()
@@ -100,7 +105,7 @@ func (in *inbox) add(notice unread) {
 	earlier, waits := in.waiting[notice.Slot]
 	notice.since = in.g.loop.Elapsed()
 	switch {
-	case waits:
+	case waits && !earlier.aside:
 		notice.since = earlier.since
 	case in.recording > 0 && in.awaitsUrgently(notice.Slot.From):
 		in.pressing = append(in.pressing, notice.Slot)
@@ -109,6 +114,25 @@ func (in *inbox) add(notice unread) {
 	}
 	in.waiting[notice.Slot] = notice
 	in.advance()
+}
+
+// resume passes over the slots whose reports have been replaced meanwhile.
+func (in *inbox) resume(slots []message.Slot) {
+	for _, slot := range slots {
+		if notice := in.waiting[slot]; notice.aside {
+			notice.aside, notice.returned, notice.since = false, true, in.g.loop.Elapsed()
+			in.waiting[slot], in.line = notice, append(in.line, slot)
+		}
+	}
+	in.advance()
+}
+
+func (in *inbox) canWait(notice unread, command ledger.Command) bool {
+	heard := command.Report
+	if heard == nil || notice.returned || in.g.ledger.SiteCount() <= in.g.decider.wide {
+		return false
+	}
+	return in.g.gate.isStrained() && !in.awaitsUrgently(notice.Slot.From) && in.g.ledger.Site(heard.Cluster).OnlyConfirmedBy(heard.Body)
 }
 
 func (in *inbox) awaitsUrgently(from contact.Node) bool {
@@ -134,7 +158,11 @@ func (in *inbox) hasNext() bool {
 
 // advance stops when this replica's term does. The next leader's node is given the notices again.
 func (in *inbox) advance() {
-	for in.g.inbox == in && in.hasNext() {
+	for read := 0; in.g.inbox == in && in.hasNext(); read++ {
+		if read == mostRecording+mostDecided { // most of them were no news, or could wait
+			in.g.loop.Spare(in.advance)
+			return
+		}
 		line, pressing := &in.line, len(in.pressing) > 0
 		if pressing {
 			line = &in.pressing
@@ -145,7 +173,14 @@ func (in *inbox) advance() {
 			continue
 		}
 		delete(in.waiting, next.Slot)
-		if command, news := next.read(next.Notice); news {
+		switch command, news := next.read(next.Notice); {
+		case !news:
+			next.done()
+		case in.canWait(next, command):
+			next.aside = true
+			in.waiting[next.Slot] = next
+			in.later.add(next.Slot)
+		default:
 			in.recording++
 			command.Pressing = pressing
 			in.g.record(command, in.g.leading, func() {
@@ -153,8 +188,6 @@ func (in *inbox) advance() {
 				in.recording--
 				in.advance()
 			})
-		} else {
-			next.done()
 		}
 	}
 }

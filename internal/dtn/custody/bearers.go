@@ -105,10 +105,9 @@ func (n *Node) routeRound(peer *peer) {
 	_, unanswered := fleet.Unanswered(n.fleet.Self.Ways[peer.Node])
 	other := func(s *fleet.Site) bool {
 		_, down := fleet.Unanswered(n.fleet.Self.Ways[s.Node])
-		together := slices.ContainsFunc(s.Regions, func(r *fleet.Region) bool { return slices.Contains(peer.Regions, r) })
-		return s != peer.Site && together && !down && (s.Role == message.Relay || peer.Role == message.Relay)
+		return s != peer.Site && !down && (s.Role == message.Relay || peer.Role == message.Relay)
 	}
-	if unanswered && slices.ContainsFunc(n.fleet.Neighbours, other) {
+	if unanswered && slices.ContainsFunc(peer.Regions, func(r *fleet.Region) bool { return slices.ContainsFunc(r.Peers, other) }) {
 		peer.channel.TakeBack()
 	}
 	n.replanNow(peer.Site)

@@ -18,7 +18,7 @@ type bookers struct {
 	// line and pressing give their order. Either may name one that has been booked by the other.
 	line, pressing []*regionState
 	working        int
-	next           *loop.Alarm
+	next, prompt   *loop.Alarm
 }
 
 // apartBooking is one region's. begin is called on the loop, and its results are as for Loop.Go.
@@ -29,7 +29,7 @@ type apartBooking struct {
 
 func newBookers(l loop.Loop) *bookers {
 	b := &bookers{loop: l, waiting: map[*regionState]apartBooking{}}
-	b.next = loop.NewAlarm(l, b.dispatch)
+	b.next, b.prompt = loop.NewAlarm(l, b.dispatch), loop.NewAlarm(l, b.dispatch)
 	return b
 }
 
@@ -42,7 +42,7 @@ func (b *bookers) add(region *regionState, booking apartBooking) {
 func (b *bookers) hurry(region *regionState) {
 	if _, waits := b.waiting[region]; waits {
 		b.pressing = append(b.pressing, region)
-		b.next.Spare()
+		b.prompt.Within(0)
 	}
 }
 

@@ -32,6 +32,8 @@ type addressee struct {
 	// spent is the bytes repeated in the turn that lasts until turnEnds.
 	spent    int
 	turnEnds time.Duration
+	// answers is its AnswerTime, which a node of a wide fleet takes to hold until answersUntil.
+	answers, answersUntil time.Duration
 }
 
 func (f *Flood) addressee(node contact.Node) *addressee {
@@ -46,7 +48,14 @@ func (f *Flood) expectAnswer(p *posting) {
 	if !confirmed || p.stands {
 		return
 	}
-	wait := f.AnswerTime(p.slot.To)
+	to := f.addressee(p.slot.To)
+	if f.loop.Elapsed() >= to.answersUntil {
+		to.answers = f.AnswerTime(p.slot.To)
+		if len(f.fleet.Sites) > f.fleet.Bounds.Crowded {
+			to.answersUntil = f.loop.Elapsed() + answerSlack/10
+		}
+	}
+	wait := to.answers
 	p.answerBy = f.loop.Elapsed() + wait
 	f.outbox.retry.Within(wait)
 }

@@ -8,20 +8,19 @@ import (
 	"lodestar/internal/platform/loop"
 )
 
-// heardInASlice is how many arrivals one slice of the loop's spare work takes.
-const heardInASlice = 64
+// One slice of the loop's spare work takes heardInASlice arrivals. They have a place among that work for each slice's worth, up to
+// mostPlaces. With no bound, whatever else is done in slices would wait behind the reports of a whole fleet. With one place, a
+// ground that is busy sending would hear next to nothing, and so take its links for failed.
+const heardInASlice, mostPlaces = 128, 64
 
 // inbound is what waits for the loop. Each neighbour's arrivals keep their order.
-//
-// It takes one place among the loop's spare work, however long it is. With a place for each
-// arrival, whatever else is done in slices would wait behind the reports of a whole fleet.
 type inbound struct {
 	mu      sync.Mutex
 	waiting map[contact.Node][]waiting
 	// turns has each neighbour that has any, the next first. It may name one that has none any more.
 	turns []contact.Node
-	// called is set while the loop is yet to take from it.
-	called bool
+	// count is that of all that wait, and places that of the slices which the loop has yet to run.
+	count, places int
 }
 
 // waiting is an arrival, or a call that waits behind the earlier ones.
@@ -77,12 +76,20 @@ func (q *inbound) add(from contact.Node, w waiting) (call bool) {
 		q.turns = append(q.turns, from)
 	}
 	q.waiting[from] = append(q.waiting[from], w)
-	call, q.called = !q.called, true
-	return call
+	q.count++
+	return q.takePlace()
+}
+
+func (q *inbound) takePlace() (taken bool) {
+	if q.places == mostPlaces || q.count <= q.places*heardInASlice {
+		return false
+	}
+	q.places++
+	return true
 }
 
 // take gives a slice's arrivals, of which those from some awaited neighbours are the first, and at most half.
-// If there are more, the loop must call again.
+// If more is set, the loop must call once more.
 func (q *inbound) take(awaited []contact.Node) (some []waiting, more bool) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
@@ -108,6 +115,6 @@ func (q *inbound) take(awaited []contact.Node) (some []waiting, more bool) {
 			q.turns = append(q.turns, from)
 		}
 	}
-	q.called = len(q.turns) > 0
-	return some, q.called
+	q.count, q.places = q.count-len(some), q.places-1
+	return some, q.takePlace()
 }

@@ -10,17 +10,23 @@ import (
 func TestAnAwaitedNeighbourIsHeardFirstAndEachInOrder(t *testing.T) {
 	const neighbours, each = 100, 3 * heardInASlice / 2
 	var q inbound
+	places := 0
 	for count := range each {
 		for from := range contact.Node(neighbours) {
-			if call := q.add(from, waiting{cost: int64(from)*each + int64(count)}); call != (count == 0 && from == 0) {
-				t.Fatal("the loop is called more than once, or not at all")
+			if q.add(from, waiting{cost: int64(from)*each + int64(count)}) {
+				places++
 			}
 		}
 	}
+	if places != mostPlaces {
+		t.Fatalf("they have %d places", places)
+	}
 	heard := map[int64][]int64{}
-	for slice, more := 0, true; more; slice++ {
-		var some []waiting
-		some, more = q.take([]contact.Node{neighbours - 1})
+	for slice := 0; slice < places; slice++ {
+		some, more := q.take([]contact.Node{neighbours - 1})
+		if more {
+			places++
+		}
 		for _, w := range some {
 			heard[w.cost/each] = append(heard[w.cost/each], w.cost)
 		}

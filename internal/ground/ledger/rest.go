@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"reflect"
 	"slices"
 	"strings"
@@ -109,4 +110,20 @@ func (s *Site) restless(succession *succession) (pairs []*Pair) {
 	}
 	slices.SortFunc(pairs, func(a, b *Pair) int { return strings.Compare(a.App, b.App) })
 	return pairs
+}
+
+// OnlyConfirmedBy reports whether a report differs from the site's last in no more than which intents wait, and which outcomes it still lists.
+func (s *Site) OnlyConfirmedBy(next message.Report) bool {
+	last := s.Report
+	if s.Moment == nil || len(next.Logs)+len(next.Answers) > 0 || !slices.Equal(last.Held, next.Held) || !reflect.DeepEqual(siteWide(last), siteWide(next)) {
+		return false
+	}
+	for i := range next.Apps {
+		is, was := next.Apps[i], cmp.Or(findStatus(last.Apps, next.Apps[i].App), &message.AppStatus{App: next.Apps[i].App})
+		is.Waiting, is.Outcomes = was.Waiting, was.Outcomes
+		if !is.Equal(was) {
+			return false
+		}
+	}
+	return len(next.Apps) >= len(last.Apps)
 }

@@ -68,8 +68,6 @@ func New(config Config) *Loop {
 
 // Run calls callbacks until ctx ends.
 func (l *Loop) Run(ctx context.Context) {
-	sleep := time.NewTimer(0)
-	defer sleep.Stop()
 	for ctx.Err() == nil {
 		l.mu.Lock()
 		posted := l.mu.posted
@@ -81,15 +79,23 @@ func (l *Loop) Run(ctx context.Context) {
 		if l.runTimers() || l.runSpare() {
 			continue
 		}
-		sleep.Stop()
-		if len(l.timers) > 0 {
-			sleep.Reset(time.Duration(float64(l.timers[0].due-l.Elapsed()) / l.config.Speed))
-		}
-		select {
-		case <-ctx.Done():
-		case <-l.wake:
-		case <-sleep.C:
-		}
+		l.sleep(ctx)
+	}
+}
+
+// sleep takes a new timer each time. The runtime looks at all of a process's timers when one is
+// brought forward, and the lab's stand-in for a wide fleet has tens of thousands of loops.
+func (l *Loop) sleep(ctx context.Context) {
+	var due <-chan time.Time
+	if len(l.timers) > 0 {
+		timer := time.NewTimer(time.Duration(float64(l.timers[0].due-l.Elapsed()) / l.config.Speed))
+		defer timer.Stop()
+		due = timer.C
+	}
+	select {
+	case <-ctx.Done():
+	case <-l.wake:
+	case <-due:
 	}
 }
 
