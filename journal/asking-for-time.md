@@ -64,7 +64,7 @@ Lateness is past the floor of the plan as granted, less what relays' faults forc
 On seeds 82001 to 82010, `day-small` gave 1.07 unchanged, and 0.80 with sending ahead alone. The empty cells, and sending ahead with asking but no hotfixes, were not played, for want of processors.
 
 ## What stands in the way
-- **`rush` misses by far,** and was not traced. It wipes loaded relays and kills nodes as windows open, and a booking counts on a relay until it hears otherwise. It spends only half of the 12% of contact time that the goal allows, so a larger doubtful part is the first thing to try.
+- **`rush` misses by far.** On six further draws with all three changes (94001 to 94006), pairs under an hour late add 2 to 5 minutes to means of 4 to 66. The rest is a few whole windows, of up to 59 pairs each. Of four such groups that were read against their plans and faults, three came hours after a relay on the way had lost its disk. The floor is that of a message with no bytes, flooded through every relay, and it takes an old disk to be one hour old. In the fourth, a grant had itself made the floor, with 143 s left to cross. The shape wipes loaded relays and kills nodes as windows open, and a booking counts on a relay until it hears otherwise. It spends only half of the 12% of contact time that the goal allows, so a larger doubtful part is the first thing to try.
 - **`storm` gave 0.70 on seeds 71001 to 71008.** In three of those draws, the latest pairs followed failed passes or a site that was not heard. The ground presumes such bytes delivered, and so probably asks for too little. In one, a longer window gave 19 pairs an earlier floor that left them eight minutes, which they missed.
 - **`ack-loss` is later with all than with asking alone,** 0.65 against 0.58. That is within the noise, and was not traced.
 - **A refusal is not remembered.** A window that has had all that the provider grants is asked for again, and may hide a later one that would help.
