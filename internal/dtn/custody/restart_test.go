@@ -175,20 +175,25 @@ func TestASiteThatIsAddedWhileItsWindowIsOpenIsServed(t *testing.T) {
 
 func TestARelayThatRestartsInAFastTransferIsSentWhatItLostAtOnce(t *testing.T) {
 	t.Parallel()
-	windows := []window{{a: ground, b: 2}, {a: 2, b: 10}}
-	for i := range windows {
-		windows[i].end, windows[i].rate, windows[i].delay = minutesADay, 10*mb, 10*time.Millisecond
-	}
-	net := newNetwork(t, ample, windows)
-	net.runUntil(10)
-	patch := net.patch(60 * mb)
-	net.ship(10, net.job("maps", message.Routine, patch))
-	net.RunUntil(time.Minute, func() bool { return len(net.arrived[2]) > 20 })
-	began := net.Now()
-	net.hosts[2].PowerOff()
-	net.After(2*time.Second, func() { net.hosts[2].Start() })
-	net.mustArrive(10, patch, 120)
-	if took := net.Now() - began; took > 20*time.Second {
-		t.Errorf("6 s of pieces took %v", took)
+	for _, wiped := range []bool{false, true} {
+		windows := []window{{a: ground, b: 2}, {a: 2, b: 10}}
+		for i := range windows {
+			windows[i].end, windows[i].rate, windows[i].delay = minutesADay, 10*mb, 10*time.Millisecond
+		}
+		net := newNetwork(t, ample, windows)
+		net.runUntil(10)
+		patch := net.patch(60 * mb)
+		net.ship(10, net.job("maps", message.Routine, patch))
+		net.RunUntil(time.Minute, func() bool { return len(net.arrived[2]) > 20 })
+		began := net.Now()
+		net.hosts[2].PowerOff()
+		if wiped {
+			net.hosts[2].Disk().Wipe()
+		}
+		net.After(2*time.Second, func() { net.hosts[2].Start() })
+		net.mustArrive(10, patch, 120)
+		if took := net.Now() - began; took > 20*time.Second {
+			t.Errorf("6 s of pieces took %v (wiped: %v)", took, wiped)
+		}
 	}
 }

@@ -181,13 +181,12 @@ func (c *Channel) Settle(taken time.Time) {
 	}
 }
 
-// Restarted is for a neighbour's first inventory, once it is settled. The pieces that it lacks died with the
+// Restarted is for a neighbour's first inventory, once it is settled. What it has not accepted may have died with the
 // process before. The link will not send again what that acknowledged, so there is no repair to wait for.
 func (c *Channel) Restarted(taken time.Time) {
 	for _, f := range c.underWay() {
-		if f.Patch != nil && !f.Arrives.IsZero() && f.Arrives.Before(taken) {
-			c.Drop(f)
-			c.noteLoss(f)
+		if !f.Arrives.IsZero() && f.Arrives.Before(taken) {
+			c.Lost(f)
 		}
 	}
 }
