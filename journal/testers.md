@@ -332,7 +332,7 @@ Real processes, one run each, on a machine under a load of 80 to 450.
 | A full disk read as "not a Lodestar backup", and a failed restore named no file | Readers replaced the cause | Mended |
 | One missing chunk keeps a whole mirror from restoring | As for a file, a restore is all or nothing | In the manual |
 | 120 MB at 100 Mbit/s had not arrived 425 s after its first relay was killed for 2 s. 16eeec2 stalled too | Pieces that died with the process waited for the link's repair, and then for an inventory five minutes later, which an idle relay is slow to send | Mended: a restart's inventory ends those flights. It took 33 s through two relays. In the harness it fell from 64 s to 8 s |
-| With that, a wiped relay still costs two minutes | Not traced. Before the fix, each relay was seen to hold its pieces for about a minute | Open |
+| With that, a wiped relay still costs two minutes | [Its shipment was lost](one-fault-in-a-delivery.md) | Mended |
 
 These held: kill -9 and a full disk, each followed by a restore; a replica frozen in mid-stream (29 s) or a dead leader under `--follow`; 43 deploys under a retention of one; two writers; a 2.0 ground and its upgrade; the role's limits. restic stored 1.06 MiB for a change of 1 MB, and its copy restored.
 

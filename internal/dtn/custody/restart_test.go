@@ -197,3 +197,23 @@ func TestARelayThatRestartsInAFastTransferIsSentWhatItLostAtOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestARestartedRelaySoonHearsWhatItsClusterHas(t *testing.T) {
+	t.Parallel()
+	windows := []window{{a: ground, b: 2, rate: 20 * mb}, {a: 2, b: 10, rate: 2 * mb}}
+	for i := range windows {
+		windows[i].end, windows[i].delay = minutesADay, time.Second
+	}
+	net := newNetwork(t, ample, windows)
+	net.runUntil(10)
+	patch := net.patch(60 * mb)
+	net.ship(10, net.job("maps", message.Routine, patch))
+	net.RunUntil(time.Minute, func() bool { return len(net.arrived[10]) > 180 })
+	began := net.Now()
+	net.hosts[2].PowerOff()
+	net.After(2*time.Second, func() { net.hosts[2].Start() })
+	net.mustArrive(10, patch, 120)
+	if took := net.Now() - began; took > 18*time.Second {
+		t.Errorf("7 s of pieces took %v", took)
+	}
+}

@@ -60,6 +60,8 @@ type posting struct {
 	make func() []byte
 	// waiting is set while the body is not signed, and lazy if it may wait long.
 	waiting, lazy bool
+	// awaited is set if a neighbour wastes its link until the body is signed.
+	awaited bool
 	// turn is the outbox's queued when it joined, and orders the signatures.
 	turn uint64
 	// line is the one that it waits in, if any, and due the end of its rest.
@@ -126,6 +128,15 @@ func (f *Flood) Hurry(peer *fleet.Site) {
 	f.signPosted(false)
 }
 
+// TellRestarted is Hurry for a neighbour that has forgotten which pieces it has sent. The inventory does not wait out its gap.
+func TellRestarted(f *Flood, peer *fleet.Site) {
+	slot := message.Slot{Kind: message.KindInventory, From: f.fleet.Self.Node, To: f.fleet.Ground.Node}
+	if p := f.outbox.posted[slot]; p != nil && p.waiting {
+		p.awaited = true
+	}
+	f.Hurry(peer)
+}
+
 // wakeAll has every posting that waits looked at again.
 func (o *outbox) wakeAll() {
 	for _, waiting := range o.byAddressee {
@@ -137,7 +148,7 @@ func (o *outbox) wakeAll() {
 
 // release ends a posting's wait for a signature.
 func (o *outbox) release(p *posting) {
-	p.waiting = false
+	p.waiting, p.awaited = false, false
 	p.leaveLine()
 	delete(o.byAddressee[p.slot.To], p)
 	if len(o.byAddressee[p.slot.To]) == 0 {
@@ -290,7 +301,7 @@ func (f *Flood) signWait(p *posting, atEdge bool, now time.Duration) time.Durati
 	}
 	gap := f.usualGap(p)
 	switch {
-	case atEdge && !p.lazy, p.slot.Kind.FromGround() && !p.lazy:
+	case p.awaited, atEdge && !p.lazy, p.slot.Kind.FromGround() && !p.lazy:
 		gap = min(commandGap, gap)
 	case p.lazy && f.fleet.Self.Role == message.Relay:
 		gap = relayInventoryGap

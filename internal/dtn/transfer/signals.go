@@ -7,6 +7,7 @@ import (
 
 	"lodestar/internal/dtn/bundle"
 	"lodestar/internal/dtn/fleet"
+	"lodestar/internal/dtn/flood"
 	"lodestar/internal/dtn/link"
 	"lodestar/internal/dtn/span"
 	"lodestar/internal/platform/loop"
@@ -37,7 +38,7 @@ type signals struct {
 func (c *Channel) answer(custody bundle.Custody, accept bool) {
 	if custody.Series != c.series {
 		if len(c.Accepts) > 0 { // only an inventory can tell a new leader what came from the last, before it sends that again
-			c.end.Loop.Post(func() { c.end.Flood.Hurry(c.peer) })
+			c.end.Loop.Post(func() { flood.TellRestarted(c.end.Flood, c.peer) })
 		}
 		c.series, c.Accepts, c.refusals = custody.Series, nil, nil
 	}
