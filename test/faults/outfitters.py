@@ -18,7 +18,8 @@ def outfitter(f):
             'command': ['sh', '-c', 'SECRET="$SECRET+$(cat "$LODESTAR_FILES/site")" exec ./run start'],
             'secrets': {'SECRET': {'file': 'keys/$(LODESTAR_CLUSTER)'}},
             'overrides': [{'clusters': [name], 'files': {'site': {'text': name}}} for name in f.clusters]}
-        document['spec']['rollout'] |= {'probation': '2m'} if r.random() < .3 else {}
+        facts['probation'] = r.random() < .3
+        document['spec']['rollout'] |= {'probation': '2m'} if facts['probation'] else {}
         write(file.parent, {file.name: json.dumps(document), **{f'keys/{name}': f"{f.secret}:{facts['version']}@{name}" for name in f.clusters}})
         canary, waves = r.choice(f.clusters), f.steering and r.random() < .5
         generation = submit(f, r, ['deploy', '-f', file, *['--wave', canary] * waves], 'deploy', APP, f.clusters, **facts, outfitted=True, **({'canary': canary} if waves else {}))
