@@ -49,6 +49,8 @@ type siteWork struct {
 	// afresh has every intent made again, and repost those of the offered apps alone.
 	afresh, repost bool
 	unread         bool
+	// prompt is set if it has passed the others, and so comes alone.
+	prompt bool
 }
 
 func newFollower(g *Ground) *follower {
@@ -80,6 +82,7 @@ func (f *follower) workAt(cluster string, rank int) *siteWork {
 		f.pending[cluster] = &siteWork{apps: map[string]bool{}}
 	}
 	f.agenda.Add(cluster, rank)
+	f.pending[cluster].prompt = f.pending[cluster].prompt || rank == rankPrompt
 	for _, change := range f.aftermath[cluster] {
 		f.note(f.pending[cluster], change)
 	}
@@ -173,6 +176,10 @@ func (f *follower) lead() {
 
 func (f *follower) work(cluster string) (cost int) {
 	g, work, site := f.g, f.pending[cluster], f.g.ledger.Site(cluster)
+	_, drafted := g.outbox.drafts[cluster]
+	if wide := len(f.pending) > g.decider.wide && f.g.leading != (message.Stamp{}); wide && !drafted && !work.prompt {
+		f.draftAhead(cluster)
+	}
 	delete(f.pending, cluster)
 	f.pairs -= len(work.apps)
 	if f.offered[cluster] == nil {
@@ -216,6 +223,7 @@ func (f *follower) work(cluster string) (cost int) {
 			g.outbox.updatePair(ledger.Change{Cluster: cluster, App: app}, work.afresh)
 		}
 	}
+	delete(g.outbox.drafts, cluster)
 	if site == nil {
 		delete(f.offered, cluster)
 	}
@@ -227,6 +235,27 @@ func (f *follower) work(cluster string) (cost int) {
 		}
 	}
 	return 1 + len(work.apps)
+}
+
+// draftAhead encodes the intents of a site and of those that come next, on several cores.
+func (f *follower) draftAhead(cluster string) {
+	o, clusters := &f.g.outbox, append(f.agenda.Next(pairsASlice/2), cluster)
+	o.drafts = nil
+	drafts := make([][]draft, len(clusters))
+	f.g.loop.Each(len(clusters), func(i int) {
+		work := f.pending[clusters[i]]
+		apps := maps.Keys(work.apps)
+		if work.repost {
+			apps = maps.Keys(f.offered[clusters[i]])
+		}
+		for app := range apps {
+			drafts[i] = append(drafts[i], o.draftsOf(ledger.Change{Cluster: clusters[i], App: app})...)
+		}
+	})
+	o.drafts = make(map[string][]draft, len(clusters))
+	for i, name := range clusters {
+		o.drafts[name] = drafts[i]
+	}
 }
 
 func (f *follower) changedPairs(cluster string, work *siteWork) (pairs []*ledger.Pair) {

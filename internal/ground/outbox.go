@@ -33,6 +33,38 @@ type outbox struct {
 	offers map[ledger.Change]offers
 	// relapsed holds the stamp of each cluster's stored report, if one signed since has come from earlier in its log.
 	relapsed map[string]message.Stamp
+	// drafts are intents that have been encoded ahead, by cluster. They hold until the ledger changes.
+	drafts map[string][]draft
+}
+
+// draft is an intent that is ready to be posted.
+type draft struct {
+	app        string
+	generation uint64
+	key        string
+	body       []byte
+}
+
+// draftOf only reads, so it may run on several cores.
+func (o *outbox) draftOf(pair *ledger.Pair, step *ledger.Step) draft {
+	for _, ready := range o.drafts[pair.Cluster] {
+		if ready.app == pair.App && ready.generation == step.Generation {
+			return ready
+		}
+	}
+	return draft{pair.App, step.Generation, o.intentKey(pair, step.Generation), wire.Encode(o.ledger.IntentToSend(pair, *step))}
+}
+
+// draftsOf gives those of a pair's intents that are not posted yet. It too only reads.
+func (o *outbox) draftsOf(owner ledger.Change) (drafts []draft) {
+	if pair := o.ledger.Pair(owner.Cluster, owner.App); pair != nil && !pair.Site().RelayOrGround {
+		for _, step := range o.ledger.Offered(pair) {
+			if _, posted := findOffer(o.offers[owner].list, step.Generation); !posted {
+				drafts = append(drafts, o.draftOf(pair, step))
+			}
+		}
+	}
+	return drafts
 }
 
 // offers are the intents that are posted for a pair, oldest first.
@@ -168,8 +200,9 @@ func (o *outbox) postIntents(pair *ledger.Pair, unchanged []offer) []offer {
 			next.slot = posted.slot
 			continue
 		}
-		next.slot = slot{message.KindIntent, o.ledger.Fleet().Node(pair.Cluster), o.intentKey(pair, step.Generation)}
-		o.node.PostWithPriority(next.kind, next.to, next.key, wire.Encode(o.ledger.IntentToSend(pair, *step)), next.priority)
+		intent := o.draftOf(pair, step)
+		next.slot = slot{message.KindIntent, o.ledger.Fleet().Node(pair.Cluster), intent.key}
+		o.node.PostWithPriority(next.kind, next.to, next.key, intent.body, next.priority)
 	}
 	return list
 }

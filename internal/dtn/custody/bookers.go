@@ -1,12 +1,17 @@
 package custody
 
-import "lodestar/internal/platform/loop"
+import (
+	"lodestar/internal/dtn/fleet"
+	"lodestar/internal/dtn/schedule"
+	"lodestar/internal/platform/loop"
+)
 
 const (
 	// mostBookers leaves the loop a core, and bounds the copies of regions that are in memory. Urgent work has one more.
 	mostBookers = 4
 	// A worker is given regions until they have bookedTogether jobs, so that small ones share the wait for the loop.
-	bookedTogether = 1024
+	// Each counts for leastJobs or more.
+	bookedTogether, leastJobs = 4096, 32
 )
 
 // bookers has workers book regions. A release to all sites wakes thousands of links at once. If each
@@ -21,10 +26,10 @@ type bookers struct {
 	next, prompt   *loop.Alarm
 }
 
-// apartBooking is one region's. begin is called on the loop, and its results are as for Loop.Go.
+// apartBooking is one region's. begin gives what to book, or nil, and who takes the result.
 type apartBooking struct {
 	jobs  int
-	begin func() (work, done func())
+	begin func() (*schedule.Input, func(schedule.Round))
 }
 
 func newBookers(l loop.Loop) *bookers {
@@ -54,25 +59,38 @@ func (b *bookers) dispatch() {
 	if b.working >= most || len(*line) == 0 {
 		return
 	}
-	var works, dones []func()
+	var inputs []*schedule.Input
+	var takers []func(schedule.Round)
 	for jobs := 0; jobs < bookedTogether && len(*line) > 0; *line = (*line)[1:] {
-		if booking, waits := b.waiting[(*line)[0]]; waits {
-			delete(b.waiting, (*line)[0])
-			work, done := booking.begin()
-			works, dones, jobs = append(works, work), append(dones, done), jobs+booking.jobs
+		booking, waits := b.waiting[(*line)[0]]
+		if !waits {
+			continue
+		}
+		delete(b.waiting, (*line)[0])
+		if in, take := booking.begin(); in != nil {
+			inputs, takers, jobs = append(inputs, in), append(takers, take), jobs+max(booking.jobs, leastJobs)
 		}
 	}
-	b.working++
-	b.loop.Go(func() { callAll(works) }, func() {
-		b.working--
-		callAll(dones)
-		b.next.Spare()
-	})
+	b.book(inputs, takers)
 	b.next.Spare()
 }
 
-func callAll(list []func()) {
-	for _, f := range list {
-		f()
+func (b *bookers) book(inputs []*schedule.Input, takers []func(schedule.Round)) {
+	copies, books, made := make([]*fleet.Detached, len(inputs)), make([]func() schedule.Round, len(inputs)), make([]schedule.Round, len(inputs))
+	b.loop.Each(len(inputs), func(i int) { copies[i] = inputs[i].Fleet.Detach(inputs[i].Region) })
+	for i, in := range inputs {
+		books[i] = schedule.DetachWith(in, copies[i])
 	}
+	b.working++
+	b.loop.Go(func() {
+		for i, book := range books {
+			made[i] = book()
+		}
+	}, func() {
+		b.working--
+		for i, take := range takers {
+			take(made[i])
+		}
+		b.next.Spare()
+	})
 }

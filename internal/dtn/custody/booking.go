@@ -223,24 +223,23 @@ func (n *Node) bookApart(r *fleet.Region) {
 		return
 	}
 	state.working = true
-	n.bookers.add(state, apartBooking{r.Jobs(), func() (work, done func()) { return beginBooking(n, r, state) }})
+	n.bookers.add(state, apartBooking{r.Jobs(), func() (*schedule.Input, func(schedule.Round)) { return beginBooking(n, r, state) }})
 	if state.bookedAt < state.pressing {
 		n.bookers.hurry(state)
 	}
 }
 
-// beginBooking copies a region for a worker.
-func beginBooking(n *Node, r *fleet.Region, state *regionState) (work, done func()) {
+// beginBooking gives nothing if the fleet has changed, and the region with it.
+func beginBooking(n *Node, r *fleet.Region, state *regionState) (*schedule.Input, func(schedule.Round)) {
 	if n.regions[r] != state {
-		return func() {}, func() {} // the fleet has changed, and the region with it
+		return nil, nil
 	}
-	book, changes, plan := schedule.Detach(n.input(r)), state.changes, n.fleet.Plan
+	in, changes, plan := n.input(r), state.changes, n.fleet.Plan
 	contacts := map[*fleet.Site]time.Time{}
 	for _, s := range r.Peers {
 		n.peers[s.Node].lane(r).meanwhile, contacts[s] = map[*pieces.Patch]span.Set{}, s.Contact.Start
 	}
-	var made schedule.Round
-	return func() { made = book() }, func() {
+	return in, func(made schedule.Round) {
 		state.working = false
 		if n.regions[r] != state {
 			return

@@ -14,6 +14,8 @@ const (
 	mostCheckers    = 4
 	// Past mostUnchecked, the loop checks for itself. That slows its reading, and so the senders.
 	mostUnchecked = 8192
+	// It does so too for a part of over largestPart bytes, which bounds the memory of those that wait.
+	largestPart = 8 << 10
 )
 
 // Checker takes in notices as Flood.Receive does. On a wide fleet's ground it has workers
@@ -32,6 +34,8 @@ type arrival struct {
 	held *Notice
 	via  *fleet.Site
 	done func(error)
+	// answer is set for a part of a file, or a parcel of a logbook.
+	answer func(accept bool)
 	// repeat is set if the same bytes are ahead of it. verified is the worker's verdict.
 	repeat, verified bool
 }
@@ -50,15 +54,20 @@ func NewChecker(f *Flood) *Checker {
 
 // Receive calls done, now or later, with the error that Flood.Receive would give.
 func (c *Checker) Receive(signed []byte, via *fleet.Site, done func(error)) {
+	c.ReceivePart(signed, via, nil, done)
+}
+
+// ReceivePart is the same for Flood.ReceivePart.
+func (c *Checker) ReceivePart(signed []byte, via *fleet.Site, answer func(accept bool), done func(error)) {
 	f := c.flood
 	opened, signed, err := message.Admit(signed)
 	if err != nil {
 		done(err)
 		return
 	}
-	a := &arrival{held: &Notice{Notice: opened, Signed: signed}, via: via, done: done}
+	a := &arrival{held: &Notice{Notice: opened, Signed: signed}, via: via, done: done, answer: answer}
 	wide := f.fleet.Self == f.fleet.Ground && len(f.fleet.Sites) > f.fleet.Bounds.Crowded
-	if known := f.held(opened.Slot); !wide || len(c.waiting) >= mostUnchecked || known != nil && bytes.Equal(known.Signed, signed) {
+	if known := f.held(opened.Slot); !wide || len(c.waiting) >= mostUnchecked || answer != nil && len(signed) > largestPart || known != nil && bytes.Equal(known.Signed, signed) {
 		c.finish(a, false)
 		return
 	}
@@ -111,6 +120,14 @@ func (c *Checker) finish(a *arrival, verified bool) {
 		a.done(errRetired)
 		return
 	}
-	_, err := c.flood.take(a.held, a.via, verified)
+	var err error
+	switch {
+	case a.answer == nil:
+		_, err = c.flood.take(a.held, a.via, verified)
+	case verified:
+		err = takePart(c.flood, a.held.Notice, a.held.Signed, a.via, a.answer)
+	default:
+		err = c.flood.ReceivePart(a.held.Signed, a.via, a.answer)
+	}
 	a.done(err)
 }

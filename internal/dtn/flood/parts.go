@@ -180,13 +180,19 @@ func (f *Flood) ReceivePart(signed []byte, via *fleet.Site, answer func(accept b
 		return err
 	}
 	part, err := message.Verify(signed, f.config.Trust)
-	switch {
-	case errors.Is(err, message.ErrUnverified):
+	if errors.Is(err, message.ErrUnverified) {
 		// Its cluster has left, or has changed keys. Refused, it would take its holder's room for good.
 		answer(true)
+	}
+	if err != nil {
 		return err
-	case err != nil:
-		return err
+	}
+	return takePart(f, part, signed, via, answer)
+}
+
+// takePart is ReceivePart for one that has been verified.
+func takePart(f *Flood, part message.Notice, signed []byte, via *fleet.Site, answer func(accept bool)) (err error) {
+	switch {
 	case part.Slot.Kind != message.KindPart || part.Slot.To != f.fleet.Ground.Node || f.fleet.Self.Role == message.Cluster:
 		return errors.New("the bundle is no part of a file, or not for this site")
 	case f.fleet.Self.Role == message.Relay:

@@ -21,8 +21,11 @@ type Round struct {
 
 // Detach copies an input, and returns a function that makes its Round. That
 // function may run off the loop, and its result names the fleet's own sites, jobs and patches.
-func Detach(live *Input) func() Round {
-	in, d := detach(live)
+func Detach(live *Input) func() Round { return DetachWith(live, live.Fleet.Detach(live.Region)) }
+
+// DetachWith is Detach for a region that has just been copied. Several may be copied at once, since that only reads the fleet.
+func DetachWith(live *Input, d *fleet.Detached) func() Round {
+	in := detach(live, d)
 	return func() Round {
 		made := Queues(in)
 		queues, bookings := map[*fleet.Site]Queue{}, []*Booking{made.Booking}
@@ -45,13 +48,10 @@ func Detach(live *Input) func() Round {
 }
 
 // Copy is an input that may be booked off the loop. Its bookings name its own sites, jobs and patches.
-func Copy(live *Input) *Input {
-	in, _ := detach(live)
-	return in
-}
+func Copy(live *Input) *Input { return detach(live, live.Fleet.Detach(live.Region)) }
 
-func detach(live *Input) (*Input, *fleet.Detached) {
-	d, in := live.Fleet.Detach(live.Region), *live
+func detach(live *Input, d *fleet.Detached) *Input {
+	in := *live
 	links := linksAt{}
 	for _, peer := range live.Region.Peers {
 		link := linkAt{goodput: live.Links.Goodput(peer.Node), heard: live.Links.Heard(peer.Node), underWay: live.Links.UnderWay(peer.Node)}
@@ -66,7 +66,7 @@ func detach(live *Input) (*Input, *fleet.Detached) {
 		links[peer.Node] = link
 	}
 	in.Fleet, in.Region, in.Links, in.Usage = d.Fleet, d.Region, links, maps.Clone(live.Usage)
-	return &in, d
+	return &in
 }
 
 // attach makes what is read of a finished booking name the originals, without reading those.

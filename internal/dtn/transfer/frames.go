@@ -129,10 +129,15 @@ func (c *Channel) Receive(data []byte, piece func(rawBlock, encoded []byte, answ
 		})
 		return nil
 	case PartService:
-		return c.end.Flood.ReceivePart(b.Payload, c.peer, func(accept bool) {
+		c.end.Checker.ReceivePart(b.Payload, c.peer, func(accept bool) {
 			answer(accept)
 			c.countPart(len(data))
+		}, func(err error) {
+			if err != nil {
+				c.end.Loop.Log().Warn("dropped a bundle", "from", c.peer.Name, "error", err)
+			}
 		})
+		return nil
 	case PieceService:
 		raw, _ := b.Block(PieceBlockType)
 		return piece(raw, b.Payload, answer)

@@ -52,8 +52,8 @@ func (l *Ledger) SiteCount() int { return len(l.sites) }
 
 // Pairs counts them all, purged or not.
 func (l *Ledger) Pairs() (count int) {
-	for _, site := range l.sites {
-		count += len(site.pairs)
+	for _, app := range l.apps {
+		count += len(app.clusters)
 	}
 	return count
 }

@@ -52,6 +52,15 @@ func (a *Agenda[K]) Add(key K, rank int) {
 // Len counts the keys that wait.
 func (a *Agenda[K]) Len() int { return len(a.items) }
 
+// Next lists the keys that come next, up to some count.
+func (a *Agenda[K]) Next(most int) (keys []K) {
+	a.order.Ascend(func(it item[K]) bool {
+		keys = append(keys, it.key)
+		return len(keys) < most
+	})
+	return keys
+}
+
 // Finish does a key's work now, if it has any.
 func (a *Agenda[K]) Finish(key K) (cost int) {
 	it, waiting := a.items[key]
