@@ -3,7 +3,10 @@ package config
 import (
 	"crypto/tls"
 	"encoding/pem"
+	"errors"
+	"os"
 	"path/filepath"
+	"slices"
 
 	"lodestar/internal/content/digest"
 	"lodestar/internal/node/guard"
@@ -52,6 +55,19 @@ func ReadTicket(path string) (Ticket, error) {
 
 // Write replaces a ticket's file.
 func (t Ticket) Write(path string) error { return ticketFile(path).write(filepath.Dir(path), t) }
+
+// NoteFounded adds to the Founded of the file at a path, which must not be a pipe or a device.
+func (t Ticket) NoteFounded(path string, controller int) error {
+	path, err := filepath.EvalSymlinks(path)
+	if err != nil {
+		return err
+	}
+	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() {
+		return errors.New("it is not a file")
+	}
+	t.Founded = append(slices.Clip(t.Founded), controller)
+	return t.Write(path)
+}
 
 // Text is the file's content.
 func (t Ticket) Text() []byte { return pem.EncodeToMemory(ticketFile("").block(t)) }

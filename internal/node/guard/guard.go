@@ -26,6 +26,8 @@ type Config struct {
 	Origin signing.Origin
 	// Issuer is nil on a node that has joined.
 	Issuer *x509.Certificate
+	// OnlyIssued is for the ground, which takes no ticket. Its port is public, and a stolen signer's key must not open that.
+	OnlyIssued bool
 	// Pinned are the issuers that its ticket named, for the agents that init wrote.
 	Pinned []signing.Key
 	// Outlived are the revocations of certificates from before the site last changed its issuer.
@@ -36,7 +38,7 @@ type Config struct {
 type Guard struct {
 	config Config
 	known  atomic.Pointer[knowledge]
-	// Met, if set, is given what each new peer shows, even one that is refused. Set it before the first connection.
+	// Met, if set, is given the grants of each new peer, even of one that is pending. Set it before the first connection.
 	Met func([]signing.Statement)
 }
 
@@ -90,7 +92,7 @@ func (g *Guard) Check(state tls.ConnectionState) error {
 		return nil
 	}
 	var err error
-	if key, chain, granted := keys.Shown(leaf); granted {
+	if key, chain, granted := keys.Shown(leaf); granted && !g.config.OnlyIssued {
 		err = g.checkGrant(known, key, leaf.Subject.CommonName, chain)
 	} else {
 		err = g.checkIssued(known, state.PeerCertificates)
@@ -106,12 +108,14 @@ func (g *Guard) checkGrant(known *knowledge, key signing.Key, place string, enco
 	if err != nil {
 		return fmt.Errorf("the grants of %q cannot be read: %w", place, err)
 	}
-	if g.Met != nil {
-		g.Met(shown)
-	}
 	// The peer leaves out what it likes, but cannot take away what this node has.
 	all := slices.Concat(known.chain(), shown)
-	entry, good := signing.Read(g.config.Fleet, all).Roll(known.origin, all).Good(key)
+	rules := signing.Read(g.config.Fleet, all)
+	roll := rules.Roll(known.origin, all)
+	if at := slices.IndexFunc(roll.Entries, func(e signing.Entry) bool { return e.Key == key }); at >= 0 && g.Met != nil {
+		g.Met(signing.Union(rules.Statements, roll.Chain(roll.Entries[at].Holder())))
+	}
+	entry, good := roll.Good(key)
 	switch {
 	case !good:
 		return fmt.Errorf("the key %s of %q is revoked, waits for approval, or is of another site", key, place)

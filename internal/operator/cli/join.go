@@ -99,8 +99,7 @@ func (j *joining) run(ctx context.Context, term *terminal, path string) (err err
 		}
 		result = append(result, joined{node.Target(), node.AgentPart().Role, node.Path(), key.String()})
 		if founding {
-			j.ticket.Founded = append(j.ticket.Founded, node.Index)
-			if err := j.ticket.Write(path); err != nil {
+			if err := j.ticket.NoteFounded(path, node.Index); err != nil {
 				j.notes = append(j.notes, fmt.Sprintf("The ticket cannot note that it was used (%v), so give --again whenever you use it from now on.", err))
 			}
 		}

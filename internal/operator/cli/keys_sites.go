@@ -182,7 +182,11 @@ func revokeNamed(roll signing.Roll, names []string) (signing.KeyChange, error) {
 	}
 	for _, name := range names {
 		found, err := findHolder(roll, name, func(e signing.Entry) bool { return !e.Revoked })
-		peer, noPlace := keys.PeerNamed(name)
+		if len(found) == 0 && err == nil && slices.ContainsFunc(roll.Entries, func(e signing.Entry) bool { return e.Name == name || e.Key.String() == name }) {
+			err = fmt.Errorf("%s is revoked already", name)
+		}
+		role, number, _ := strings.Cut(name, "/")
+		peer, noPlace := keys.PeerNamed(map[string]string{"controller": "replica", "replica": "replica", "machine": "machine"}[role] + "/" + number)
 		switch {
 		case err != nil:
 			return signing.KeyChange{}, err
@@ -193,8 +197,10 @@ func revokeNamed(roll signing.Roll, names []string) (signing.KeyChange, error) {
 			}
 		case noPlace == nil && peer.Machine && len(issuers) > 0:
 			places = append(places, name)
+		case noPlace == nil && len(issuers) > 0: // it was never heard, and so has only what init wrote
+			holders, places = append(holders, roll.Key), append(places, peer.String())
 		default:
-			return signing.KeyChange{}, fmt.Errorf("the ground has heard of no ticket or node called %q that is not revoked yet; `lodestar keys SITE` lists them", name)
+			return signing.KeyChange{}, fmt.Errorf("the ground has heard of no ticket or node called %q; `lodestar keys SITE` lists them", name)
 		}
 	}
 	change, err := roll.Revoke(holders...)

@@ -65,6 +65,9 @@ func newTicket(term *terminal) *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if info, err := os.Stdout.Stat(); err == nil && info.Mode().IsRegular() && t.out == "" {
+			_ = os.Stdout.Chmod(0o600) // the shell made it for all to read, and some media have no modes
+		}
 		return term.print(made, func(w io.Writer) {
 			if t.out == "" {
 				fmt.Fprint(w, made[0].Ticket)

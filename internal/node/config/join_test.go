@@ -1,0 +1,60 @@
+package config_test
+
+import (
+	"crypto/rand"
+	"os"
+	"path/filepath"
+	"reflect"
+	"testing"
+	"time"
+
+	"lodestar/internal/node/config"
+	"lodestar/internal/protocol/keys"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/signing"
+	"lodestar/internal/protocol/spec"
+)
+
+func newTicket() config.Ticket {
+	fleet, root := config.OnLoopback(must(spec.ParseFleet("fleet.yaml", []byte(oneCluster)))), keys.SeededAuthority(1)
+	return config.Ticket{
+		Secret: must(keys.NewTicket(rand.Reader, signing.Read(root.Public(), nil), root.Signer(), 3, signing.Ticket, "ticket")),
+		Kit:    message.Kit{Charter: root.Charter(fleet, nil), Layout: fleet.Layouts()[3], Machines: 2}, Founds: 100,
+	}
+}
+
+func TestATicketFoundsEachPlaceOnceAndNotForEver(t *testing.T) {
+	ticket, path, early := newTicket(), filepath.Join(t.TempDir(), "mars.ticket"), time.Unix(99, 0)
+	first, second := ticket.Node(config.Controller, 0, ""), ticket.Node(config.Controller, 1, "")
+	if !ticket.MayFound(first, early) || ticket.MayFound(first, early.Add(time.Second)) || ticket.MayFound(ticket.Node(config.Agent, 0, ""), early) {
+		t.Error("a new ticket founds the wrong nodes")
+	}
+	must(0, ticket.Write(path))
+	must(0, ticket.NoteFounded(path, 0))
+	if used := must(config.ReadTicket(path)); used.MayFound(first, early) || !used.MayFound(second, early) {
+		t.Errorf("a used ticket has founded %v", used.Founded)
+	}
+	if ticket.NoteFounded(t.TempDir(), 0) == nil {
+		t.Error("something other than a file was replaced")
+	}
+}
+
+func TestANodeKeepsItsLaterKeysUntilItJoinsAgain(t *testing.T) {
+	ticket := newTicket()
+	node := ticket.Node(config.Controller, 0, t.TempDir())
+	first := must(ticket.Join(node, "", false))
+	file := must(node.Credentials()).OwnFile
+	file.Own.Keys = append(file.Own.Keys, keys.NewSecret(rand.Reader))
+	must(0, node.KeepOwn(file))
+	if kept := must(node.Credentials()); kept.Unsaved || !reflect.DeepEqual(kept.OwnFile.Own.Keys, file.Own.Keys) {
+		t.Error("its successor is lost")
+	}
+	second := must(ticket.Join(node, "", false))
+	if own := must(node.Credentials()).OwnFile.Own; first == second || len(own.Keys) != 1 || own.Keys[0].Public() != second {
+		t.Error("it has joined again, and goes on with its earlier keys")
+	}
+	must(0, os.WriteFile(filepath.Join(node.Dir, "own"), []byte("damaged"), 0o600))
+	if own := must(node.Credentials()).OwnFile.Own; own.Keys[0].Public() != second {
+		t.Error("after damage it does not return to the key that it joined with")
+	}
+}
