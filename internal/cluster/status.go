@@ -99,6 +99,9 @@ func failsAlone(slots []*place.Slot, version *order.Version) bool {
 func (c *Controller) explain(a *tracked, tally place.Tally) place.Reason {
 	note, stuck := "", false
 	r, v, shown := a.Record, c.view(a), tally.Version
+	if awaitsKey(c, a) {
+		return place.Reason{Text: awaitedKeyNote, Stuck: true}
+	}
 	if why := v.AwaitedRun(); why != "" {
 		return place.Reason{Text: why, Stuck: true}
 	}

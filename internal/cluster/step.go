@@ -30,6 +30,8 @@ func (c *Controller) step(a *tracked) {
 		(*stepping).beginNext,
 		// With no generation, or one below its floor, there is nothing to judge or to start.
 		(*stepping).tidyUp,
+		// A secret that only this controller cannot open says nothing of the generation.
+		(*stepping).awaitKey,
 		// A failure changes the target, and so comes before the machines are moved towards that.
 		(*stepping).judge,
 	} {

@@ -107,7 +107,7 @@ func (f *Flood) Handle(kind message.Kind, receive func(notice message.Notice, do
 }
 
 // Rechartered is for a new charter. Nodes that have it no longer take what a
-// replaced key signed, so with a new key all is signed again.
+// replaced key signed, so with a new key all is signed again, and what could not be decrypted is tried again.
 //
 // So is all for a site whose level was raised. Relays still hold notices that were withdrawn, in a
 // form that an older program would act on, and only a cutoff above those makes them drop them.
@@ -116,6 +116,12 @@ func (f *Flood) Rechartered(newKey bool, raised map[contact.Node]bool) {
 	f.outbox.wakeAll()
 	if newKey {
 		f.signAgain()
+		for _, held := range f.addressedTo(f.fleet.Self.Node) {
+			if held.unread {
+				held.handled, held.unread = false, false
+				f.actOn(held)
+			}
+		}
 	}
 	if len(raised) == 0 || f.fleet.Self != f.fleet.Ground {
 		return
@@ -234,7 +240,7 @@ func (f *Flood) Read(held *Notice) (message.Notice, bool) {
 	notice, err := held.Decrypt(f.config.Trust)
 	if err != nil {
 		f.loop.Log().Warn("passing over a notice that cannot be decrypted", "kind", held.Slot.Kind, "error", err)
-		held.handled = true
+		held.handled, held.unread = true, true
 	}
 	return notice, err == nil
 }

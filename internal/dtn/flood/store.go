@@ -49,6 +49,8 @@ type Notice struct {
 	kept time.Duration
 	// handled is set once its effect at this site is durable.
 	handled bool
+	// unread is set if that is only because it could not be decrypted.
+	unread bool
 	// sentOneWay is set once a part has gone to a ground that cannot answer.
 	sentOneWay bool
 	// parcelLine is where a parcel of a logbook waits, and crateLine a part of a crate. They are 0 for any other notice.

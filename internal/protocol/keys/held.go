@@ -23,6 +23,8 @@ type held struct {
 	hop    *ecdh.PrivateKey
 	// present is set if inUse is the site's present key. lacks is set if it may be in a thief's hands instead.
 	present, lacks bool
+	// partial is set if the site has had a key that is not among all, and that another member could hand over.
+	partial bool
 }
 
 type heldKey struct {
@@ -48,6 +50,11 @@ func (h held) find(public signing.Key) (heldKey, bool) {
 	return h.all[at], true
 }
 
+func (h held) misses(key signing.Key) bool {
+	_, has := h.find(key)
+	return !has
+}
+
 func boxInfo(key signing.SiteKey) []byte {
 	return wire.Encode([]any{"lodestar site key 1", key.Fleet, key.Site, key.Key})
 }
@@ -55,14 +62,10 @@ func boxInfo(key signing.SiteKey) []byte {
 // opening adds each key that is sealed to one of a node's own. None is ever sealed to another of the site's, which the ground has seen.
 // But a derived key is its site's inbox, so those that a node was installed with count as its own.
 func (h held) opening(sealed []signing.SiteKey, own held, origin message.PublicKeys) held {
-	lacks := func(key signing.Key) bool {
-		_, has := h.find(key)
-		return !has
-	}
 	for _, key := range sealed {
 		for _, one := range key.Sealed {
 			opener, mine := own.find(one.To)
-			if mine && slices.ContainsFunc(key.Keys(), lacks) {
+			if mine && slices.ContainsFunc(key.Keys(), h.misses) {
 				plain, _ := unseal(encryptionKey(opener.secret), boxInfo(key), one.Box) // a damaged box has nothing
 				h = h.unpacking(key.Keys(), plain, origin)
 			}

@@ -14,7 +14,7 @@ import (
 
 // Change is what a ring has just learned.
 type Change struct {
-	// Own is set if the node signs with another key, or has gained or lost the means to. Ground is set if the ground does.
+	// Own is set if the node signs with another key, has gained or lost the means to, or has been handed one. Ground is set if the ground does.
 	Own, Ground bool
 	// Sites are the others whose keys may have changed, in order.
 	Sites []contact.Node
@@ -91,7 +91,7 @@ func (r *Ring) install(next *directory) {
 }
 
 func (r *Ring) compare(before, next *directory) (change Change) {
-	change.Own = before.held.inUse != next.held.inUse || before.held.lacks != next.held.lacks
+	change.Own = before.held.inUse != next.held.inUse || before.held.lacks != next.held.lacks || len(before.held.all) != len(next.held.all)
 	if before.fleet != nil && before.fleet != next.fleet {
 		was, _ := before.keyOf(before.ground.Node) // zero, then
 		is, _ := next.keyOf(next.ground.Node)
@@ -129,6 +129,8 @@ func (r *Ring) open(known *directory) *directory {
 		}
 		next.held = next.held.opening(h.roll().SiteKeys(), own, self.Keys)
 		key, good = h.inUse()
+		next.held.partial = r.keeping.Own.Inbox != Secret{} && next.held.misses(self.Keys.Signing) ||
+			slices.ContainsFunc(h.roll().SiteKeys(), func(had signing.SiteKey) bool { return slices.ContainsFunc(had.Keys(), next.held.misses) })
 	}
 	next.held = next.held.using(key, good, r.installed(known))
 	return &next

@@ -7,6 +7,7 @@ import (
 
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/protocol/signing"
+	"lodestar/internal/protocol/spec"
 )
 
 // Seal encrypts a secret so that only one site can read it, and only under the
@@ -44,7 +45,9 @@ func (r *Ring) Unseal(label string, sealed []byte) ([]byte, error) {
 		}
 	}
 	secret, err := unseal(held.exchange, sealInfo(label), sealed) // as secrets were sealed at the first level
-	if err != nil {
+	if err != nil && held.partial {
+		return nil, spec.ErrKeyAwaited
+	} else if err != nil {
 		return nil, fmt.Errorf("the secret %q is damaged, or was sealed to a key that is not in this node's keys file: %w", label, err)
 	}
 	return secret, nil

@@ -171,12 +171,15 @@ func (r *Roll) add(grant Grant, byGood bool, chain []Statement) {
 	r.Entries = append(r.Entries, Entry{Grant: grant, Good: byGood && !revoked, Revoked: revoked, chain: chain})
 }
 
+// anyDerived stands for the derived key among those that have Ended, since two nodes may know different versions of it.
+var anyDerived = Key{31: 1}
+
 // Ended lists all that has been revoked, of what could hold the site's key.
 func (r Roll) Ended() []Key {
 	ended := slices.Concat(r.revoked, r.members)
 	// The derived key was the site's too, so it has been handed to every member.
 	if r.derivedLost || r.Derived && len(ended) > 0 {
-		ended = append(ended, r.Key)
+		ended = append(ended, anyDerived)
 	}
 	return inOrder(ended)
 }

@@ -107,5 +107,8 @@ func (a App) Unseal(app string, unseal func(label string, sealed []byte) ([]byte
 	return secrets, nil
 }
 
+// ErrKeyAwaited is wrapped by the error for a secret that may be sealed to a key which the node has yet to be handed.
+var ErrKeyAwaited = errors.New("this node lacks a key that its site has had")
+
 // secretLabel binds a secret to its app and name, so no other app can be given it.
 func secretLabel(app, name string) string { return app + "/" + name }
