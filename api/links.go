@@ -16,6 +16,8 @@ type Link struct {
 	Hub string `json:"hub"`
 	// Bearer is empty for a planned link.
 	Bearer string `json:"bearer,omitempty"`
+	// Carrier is the one that it shares, if any.
+	Carrier string `json:"carrier,omitempty"`
 	// State is up, standby, down, one-way, spent or unknown.
 	State string     `json:"state"`
 	Since *time.Time `json:"since,omitempty"`
@@ -29,7 +31,7 @@ type Link struct {
 	// Used is a bearer's IP bytes, both ways, in this Period: a month or a day of UTC. It is never too low by more than 32 kB.
 	Used   int64  `json:"used"`
 	Period string `json:"period,omitempty"`
-	// Budget includes what `links spend` has added, and is 0 if there is none.
+	// Budget includes what `links spend` has added and what its carrier could lend it, and is 0 if there is none.
 	Budget int64 `json:"budget,omitempty"`
 	// Price is that of a megabyte, and Cost that of Used.
 	Price float64 `json:"price,omitempty"`

@@ -70,6 +70,7 @@ To learn the design, begin with [custody](custody-by-state.md), [scheduling](sch
 - [Paths with a small MTU](small-paths.md)
 - [Crossing a relay that is not ours](gateways.md)
 - [Bearers, budgets and TLS](bearers.md)
+- [Carriers that many sites share](carriers.md)
 
 ## Releases and patches
 - [Storing chunks and pieces](chunk-store.md)

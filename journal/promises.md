@@ -166,6 +166,7 @@ From the changelog and the manual.
 | P124 | Apps' control groups stay in the delegated subtree | `TestNothingIsWrittenOutsideADelegatedSubtree` |
 | P125 | Urgent work takes the next bearer when one dies | Rule `urgent-fails-over` |
 | P126 | A bearer's budget is never passed, whichever end crashes or loses a disk | Rule `budget-is-kept` |
+| P240 | An app starts only with whole Files, and code is not given those of another commit | Rules `files-are-whole`, `files-match-their-code` |
 | P127 | A change of the plan reaches each site that it concerns | Rule `nothing-is-stranded` |
 | P128 | A deploy on probation opens no wave until it has run well for that long | Rule `probation-holds-the-wave`. `TestOnlyRunningTimeCountsWhateverHappensToTheLeaders` |
 | P129 | An app's address outlasts that app's instances, and its user's agent | `TestAnAddressOutlastsItsServicesInstanceAndItsOwnAgent` |
@@ -174,7 +175,6 @@ From the changelog and the manual.
 | P132 | A change is saved whole or not at all | Rule `change-is-whole` |
 | P133 | No app of a change begins before what it needs has run | Rule `migration-comes-first` |
 | P134 | A plain rollback works under any retention | Rule `rollback-outlasts-retention` |
-| P240 | An app starts only with whole Files, and code is not given those of another commit | Rules `files-are-whole`, `files-match-their-code` |
 | P400 | A replica with `restore` that loses its machine or its disk comes back on the last file that its cluster took, and never on half of one | Rules `restore-is-whole`, `restore-needs-nobody`. `TestPostgreSQLReturnsWithItsRowsAfterTheCrewRetiresItsMachineOutOfContact` |
 | P135 | A ground with a standby is three again after it loses a computer, with no person | Rule `ground-heals`. `TestRandomReplacementsAreLinearizable` |
 | P200 | Nothing begins on a cluster while it is frozen | Rule `freeze-is-kept` |
@@ -197,6 +197,7 @@ From the changelog and the manual.
 | P208 | A webhook is sent only what passes its filters | Rule `webhook-filters-hold` |
 | P209 | A builder that dies, hangs or has a damaged disk costs only time | Rules `files-whole`, `converges` in `builders` |
 | P210 | A file that has left its outbox comes home whole | Rule `taken-comes-home-whole` |
+| P259 | A carrier's hub keeps to its rate, and its bearers together to its budget | Rules `shared-rate-is-kept`, `shared-budget-is-kept` |
 | P211 | It is listed once, by every replica, from then on | Rules `outbox-lists-once`, `home-stays-home` |
 
 ## Shared work, known layers, overload and slow disks

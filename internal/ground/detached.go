@@ -117,6 +117,9 @@ func (v *visitor) Forecast(cluster contact.Node, app string) planner.Forecast {
 
 func (v *visitor) Quote(guesses []custody.Guess) (forecasts []planner.Forecast) {
 	// One release's guesses share its patch on the trunks, so those of a later visit would hardly have delayed the others.
+	for i := range guesses {
+		guesses[i].Among = len(guesses)
+	}
 	for some := range slices.Chunk(guesses, forecastsAVisit) {
 		v.visit(func() { forecasts = append(forecasts, v.g.view.Planner.Quote(some)...) })
 	}

@@ -29,6 +29,8 @@ type Bearer struct {
 	Budget Budget  `cbor:"11,keyasint,omitzero"`
 	// Grants are an administrator's exceptions to Carries, Cost and Budget.
 	Grants []Grant `cbor:"12,keyasint,omitempty"`
+	// Carrier is zero unless it shares one.
+	Carrier Carrier `cbor:"13,keyasint,omitzero"`
 }
 
 // BearerID names a bearer in datagrams. Zero stands for the planned link.

@@ -130,6 +130,9 @@ type Plan struct {
 	bearers    map[Link][]Bearer
 	bySite     map[Node][]Bearer
 	allBearers []Bearer
+	// These are set by WithCarriers.
+	carrierHubs map[Node][]Node
+	carriers    map[Link]Carrier
 }
 
 // invalidContact says which contact of a Schedule is wrong.

@@ -249,7 +249,11 @@ func (n *Node) takes(peer *peer, offer *link.Offer, w fleet.Work) bool {
 	taken := func(o link.Offer) bool { return fleet.Refuses(o.Bearer, o.Way, w, n.links.TrustedNow()) == fleet.Taken }
 	// Until its rate is known, a helper could hold an urgent piece for long.
 	helps := offer.Helps && (w.Priority != message.Urgent || offer.Way.Rate > 0)
-	return taken(*offer) && (helps || !slices.ContainsFunc(offer.Better, taken))
+	if !taken(*offer) || !helps && slices.ContainsFunc(offer.Better, taken) {
+		return false
+	}
+	// All of it is set aside at once, or a release to all could spend a carrier's budget and be whole nowhere.
+	return !offer.Bearer.Pooled() || n.links.Borrow(peer.Node, offer.Bearer.ID(), w.OnLink(), w.Begun)
 }
 
 // takesNotices reports whether a way should carry those of a class. Large ones have a priority.

@@ -109,7 +109,7 @@ func (n *Node) input(r *fleet.Region, only ...*fleet.Site) *schedule.Input {
 	}
 	return &schedule.Input{
 		Now: now, Uptime: n.loop.Elapsed(), Fleet: n.fleet, Region: r, Links: ownLinks{n.links, n.peers},
-		Usage: state.usage, Order: state.order,
+		Usage: state.usage, Order: state.order, Crowd: n.census.of(n),
 	}
 }
 

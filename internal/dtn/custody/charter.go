@@ -152,7 +152,7 @@ func (n *Node) adopt(next chartered) (rewired bool) {
 	if len(n.revocations) > 0 && !charter.Revoked().Covers(n.revoked) {
 		charter = charter.AsStrictAs(message.Charter{Retired: n.revoked.Sites}).WithStatements(n.revoked.Statements)
 	}
-	plan := next.plan.WithBearers(charter.Bearers())
+	plan := next.plan.WithBearers(charter.Bearers()).WithCarriers(charter.Carriers())
 	rewired = n.fleet.Plan == nil || !reflect.DeepEqual(charter.Members, before.Members) || !slices.Equal(plan.Links(), n.fleet.Plan.Links())
 	n.given, n.holds = next, message.Holds{}
 	n.config.Trust.Adopt(charter)

@@ -240,28 +240,29 @@ type radio struct {
 	settle   func(asked time.Duration, heard time.Time)
 }
 
-func (r *radio) Start(user link.User)                       { r.user = user }
-func (r *radio) SetActive(active bool)                      { r.active = active }
-func (r *radio) Cancel(contact.Node, uint64)                {}
-func (r *radio) Now() time.Time                             { return r.process.Now() }
-func (r *radio) TrustedNow() time.Time                      { return r.Now() }
-func (r *radio) Disputed() bool                             { return r.disputed }
-func (r *radio) Seconded() bool                             { return false }
-func (r *radio) Survey(contact.Node) (contact.Survey, bool) { return contact.Survey{}, false }
-func (r *radio) Mends(contact.Node) bool                    { return true }
-func (r *radio) Heard(peer contact.Node) time.Time          { return r.heard[peer] }
-func (r *radio) Goodput(contact.Node) float64               { return 1 }
-func (r *radio) Room(peer contact.Node) int64               { return r.open[peer].Volume(r.Now()) }
-func (r *radio) Stats(contact.Node) link.Stats              { return link.Stats{} }
-func (r *radio) Ways(contact.Node) []link.Way               { return nil }
-func (r *radio) Summon(contact.Node, contact.BearerID)      {}
-func (r *radio) Recall(contact.Node, []link.Way)            {}
-func (r *radio) Inherit(contact.Node, []link.Way)           {}
-func (r *radio) Weather(contact.Node) link.Weather          { return 0 }
-func (r *radio) SetWeather(contact.Node, link.Weather)      {}
-func (r *radio) Wake(peer contact.Node)                     { r.process.Post(func() { r.send(peer) }) }
-func (r *radio) Await(contact.Node)                         {}
-func (r *radio) Behind(_ contact.Node, then func())         { r.process.Spare(then) }
+func (r *radio) Start(user link.User)                                    { r.user = user }
+func (r *radio) SetActive(active bool)                                   { r.active = active }
+func (r *radio) Cancel(contact.Node, uint64)                             {}
+func (r *radio) Now() time.Time                                          { return r.process.Now() }
+func (r *radio) TrustedNow() time.Time                                   { return r.Now() }
+func (r *radio) Disputed() bool                                          { return r.disputed }
+func (r *radio) Seconded() bool                                          { return false }
+func (r *radio) Survey(contact.Node) (contact.Survey, bool)              { return contact.Survey{}, false }
+func (r *radio) Mends(contact.Node) bool                                 { return true }
+func (r *radio) Heard(peer contact.Node) time.Time                       { return r.heard[peer] }
+func (r *radio) Goodput(contact.Node) float64                            { return 1 }
+func (r *radio) Room(peer contact.Node) int64                            { return r.open[peer].Volume(r.Now()) }
+func (r *radio) Stats(contact.Node) link.Stats                           { return link.Stats{} }
+func (r *radio) Ways(contact.Node) []link.Way                            { return nil }
+func (r *radio) Borrow(contact.Node, contact.BearerID, int64, bool) bool { return true }
+func (r *radio) Summon(contact.Node, contact.BearerID)                   {}
+func (r *radio) Recall(contact.Node, []link.Way)                         {}
+func (r *radio) Inherit(contact.Node, []link.Way)                        {}
+func (r *radio) Weather(contact.Node) link.Weather                       { return 0 }
+func (r *radio) SetWeather(contact.Node, link.Weather)                   {}
+func (r *radio) Wake(peer contact.Node)                                  { r.process.Post(func() { r.send(peer) }) }
+func (r *radio) Await(contact.Node)                                      {}
+func (r *radio) Behind(_ contact.Node, then func())                      { r.process.Spare(then) }
 
 func (r *radio) Settle(asked time.Duration, heard time.Time) { r.settle(asked, heard) }
 

@@ -110,7 +110,8 @@ type Node struct {
 	// freeWays has the ground look for clusters whose free way has failed, or is back.
 	freeWays *loop.Alarm
 	// ways is nil once it is out of date.
-	ways *Ways
+	ways   *Ways
+	census census
 	// siblings is nil on a relay.
 	siblings *siblings
 

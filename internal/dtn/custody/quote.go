@@ -21,6 +21,8 @@ type Guess struct {
 	// Release is its target, and Changed the length of the chunks that its base lacks. The planner judges its effort by them.
 	Release digest.Sum
 	Changed int64
+	// Among is how many guesses its deploy has in all, if only some are quoted at once. The rest crowd a carrier too.
+	Among int
 }
 
 // Quote gives, for each guess, the outlook of its app's shipped patches and that
@@ -41,6 +43,15 @@ func (n *Node) Quote(guesses []Guess) []schedule.Outlook {
 	for r := range byRegion {
 		waiting += r.Jobs()
 	}
+	weight := 1.0
+	if len(guesses) > 0 {
+		weight = max(float64(guesses[0].Among)/float64(len(guesses)), 1)
+	}
+	crowd := fleet.NewCrowd(n.fleet, extras, weight, n.links.Now())
+	withGuesses := func(in *schedule.Input) *schedule.Input {
+		in.Crowd = crowd
+		return in
+	}
 	booked := map[*fleet.Region]*schedule.Booking{}
 	for i, extra := range extras {
 		if extra == nil {
@@ -51,10 +62,10 @@ func (n *Node) Quote(guesses []Guess) []schedule.Outlook {
 		switch {
 		case booked[r] != nil:
 		case waiting > n.fleet.Bounds.Crowded:
-			booked[r] = schedule.Insert(n.input(r, extra.Cluster), n.recentBooking(r, true), byRegion[r])
+			booked[r] = schedule.Insert(withGuesses(n.input(r, extra.Cluster)), n.recentBooking(r, true), byRegion[r])
 		default:
 			before := n.recentBooking(r, false)
-			booked[r] = schedule.Book(n.input(r), byRegion[r])
+			booked[r] = schedule.Book(withGuesses(n.input(r)), byRegion[r])
 			delays = booked[r].DelaysSince(before, byRegion[r])
 		}
 		outlooks[i] = booked[r].Outlook(extra.Cluster, append(extra.Cluster.JobsOf(extra.App), extra))

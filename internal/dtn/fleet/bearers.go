@@ -68,11 +68,23 @@ const (
 // Refuses applies a bearer's terms, with its count as a way gives it.
 func Refuses(b contact.Bearer, way link.Way, w Work, now time.Time) Refusal {
 	period, used := Count(b, way, now)
+	if w.Begun {
+		way.Lendable += b.Carrier.Reserve()
+	}
+	b = WithLoans(b, way, period)
 	refusal := w.refusedAt(b, way, period, used)
 	if refusal == Taken && b.Budget.Bytes > 0 && !w.granted(b, period, used) && w.Over(way) > b.Left(period, used+w.promised(b, way, period, used)) {
 		return OverBudget
 	}
 	return refusal
+}
+
+// WithLoans is a bearer with all that it has borrowed from its carrier in a period, or could for new work.
+func WithLoans(b contact.Bearer, way link.Way, period int64) contact.Bearer {
+	if way.Period != period {
+		return b.WithLoan(period, b.Carrier.Common())
+	}
+	return b.WithLoan(period, way.Lent+max(way.Lendable-b.Carrier.Reserve(), 0))
 }
 
 // granted reports whether the work fits in the grants that are open to it.

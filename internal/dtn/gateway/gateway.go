@@ -113,7 +113,7 @@ func (l *Links) SetPlan(plan *contact.Plan) {
 	if err != nil {
 		panic(err) // a part of a valid plan is valid
 	}
-	l.Links.SetPlan(direct.WithBearers(plan.AllBearers()))
+	l.Links.SetPlan(direct.WithBearers(plan.AllBearers()).WithCarriers(plan.Carriers()))
 	l.wakeAll()
 	for _, g := range l.config.Gateways {
 		for _, node := range g.Peers {

@@ -48,6 +48,8 @@ type count struct {
 	Peers int64 `cbor:"4,keyasint"`
 	// At is when the site last paid what it owed, in Unix seconds by the hub's clock.
 	At int64 `cbor:"5,keyasint"`
+	// Pooled is the hub's sum of all the counts of the bearer's carrier, if that has a budget.
+	Pooled int64 `cbor:"6,keyasint,omitempty"`
 }
 
 type storedCount struct {
@@ -93,6 +95,7 @@ type account struct {
 	// reckoned is set once a hub has allowed for what earlier leaders may have owed.
 	reckoned bool
 	alarm    *loop.Alarm
+	loan     loan
 }
 
 func (a *account) key() string { return fmt.Sprintf("%s%d/%d", countPrefix, a.node, a.id) }
@@ -120,6 +123,11 @@ func (a *account) save() {
 func (a *account) restart() {
 	a.balance, a.step, a.asking, a.given = min(a.balance, 0), leastCredit, nil, nil
 	a.settled, a.reckoned = false, false
+	if p := a.pool(); p != nil {
+		p.restart()
+		a.loan.lent = min(a.loan.lent, a.needs(headroom))
+		a.limit()
+	}
 }
 
 // limit is the period's budget, or 0 if there is none.
@@ -136,12 +144,17 @@ func (a *account) limit() int64 {
 		a.Period = now // the clock was wrong, and the bytes are recent
 	}
 	a.Limit = a.terms.Allowance(a.Period)
+	if p := a.pool(); p != nil {
+		p.note(a)
+		a.Limit, a.Pooled = a.terms.Allowance(a.Period)+a.loan.lent, p.used+p.unknown
+	}
 	return a.Limit
 }
 
 // renew begins a period. A site hears of it late, and may have spent its last credit meanwhile.
 func (a *account) renew(period int64) {
 	a.count, a.balance, a.given = count{Period: period, At: a.At}, min(a.balance, 0), nil
+	a.loan.lent = 0
 	if a.isSite() && a.settled {
 		a.balance -= 2 * a.step
 	}
@@ -155,7 +168,7 @@ func (a *account) used() int64 {
 
 func (a *account) spent() bool {
 	limit := a.limit()
-	return limit > 0 && a.terms.Spendable(limit)-a.Own-a.Peers < leastCredit/2 && a.room() == 0
+	return limit > 0 && a.terms.Spendable(limit)-a.Own-a.Peers < leastCredit/2 && a.room() == 0 && !a.mayBorrow()
 }
 
 // room is how many full datagrams of symbols may be sent.
@@ -251,6 +264,7 @@ func (a *account) askIfDue() {
 	if !a.sending() || !a.path.confirmed || a.refused && a.asking == nil && a.balance > -firstCalls/2 {
 		return
 	}
+	a.topUp()
 	now, limit := a.loop.Elapsed(), a.limit()
 	if a.asking == nil {
 		if since := now - a.asked; a.settled && since < 2*a.path.retry() {
@@ -303,7 +317,10 @@ func (a *account) merge(theirs count) {
 	}
 	a.Own, a.Peers, a.At = max(a.Own, theirs.Peers), max(a.Peers, theirs.Own), max(a.At, theirs.At)
 	if a.isSite() {
-		a.Limit = theirs.Limit
+		a.Limit, a.Pooled = theirs.Limit, max(a.Pooled, theirs.Pooled)
+	} else if p := a.pool(); p != nil {
+		p.recall(a, theirs)
+		a.topUp()
 	}
 }
 
@@ -319,6 +336,7 @@ func (a *account) grant(request *credit) {
 	}
 	given := &credit{token: request.token, granted: true, bytes: request.bytes, owed: request.owed}
 	a.Peers += given.owed
+	a.topUp()
 	if a.limit() > 0 {
 		given.bytes = max(min(given.bytes, (a.terms.Spendable(a.limit())-a.Own-a.Peers)/2), 0)
 	} else {
@@ -365,12 +383,16 @@ func (a *account) take(c *credit) {
 			a.save()
 		}
 		a.asking, a.settled = nil, true
+		a.topUp()
 		a.watch()
 		a.wake()
 	})
 }
 
 func (a *account) commit(done func()) {
+	if a.pool() != nil {
+		a.limit() // which brings the pool's sums up to date
+	}
 	a.save()
 	a.kv.Sync(func() {
 		done()
@@ -378,17 +400,23 @@ func (a *account) commit(done func()) {
 	})
 }
 
+// over is a run's IP bytes to some addresses.
+func (r *Run) over(to []netip.AddrPort) int64 {
+	bytes := int64(len(to)) * r.Bytes(r.Count)
+	for _, address := range to {
+		if address.Addr().Is6() {
+			bytes += int64(r.Count) * longerHeaders
+		}
+	}
+	return bytes
+}
+
 // charge counts a run that is about to leave for some addresses, and reports whether it may.
 func (a *account) charge(run *Run, to []netip.AddrPort) bool {
 	if len(a.trunk.bearers) == 0 {
 		return true
 	}
-	bytes := int64(len(to)) * run.Bytes(run.Count)
-	for _, address := range to {
-		if address.Addr().Is6() {
-			bytes += int64(run.Count) * longerHeaders
-		}
-	}
+	bytes := run.over(to)
 	if a.id == 0 {
 		// Calls to a site that is off cross nothing, and would use up its budgets.
 		if run.status == nil || a.justHeard() {
@@ -421,7 +449,11 @@ func (l *Layer) Recall(node contact.Node, ways []Way) {
 	for _, way := range ways {
 		if p := l.trunk(node).bearer(contact.Bearer{Name: way.Bearer}.ID()); p != nil && way.Bearer != "" {
 			a, before := &p.account, p.account.count
-			a.merge(count{Period: way.Period, Limit: a.Limit, Own: way.Used - way.Sent, Peers: way.Sent})
+			limit := a.Limit
+			if a.pool() != nil {
+				limit = a.terms.Allowance(way.Period) + way.Lent
+			}
+			a.merge(count{Period: way.Period, Limit: limit, Own: way.Used - way.Sent, Peers: way.Sent})
 			if a.count != before {
 				a.commit(func() {})
 			}
@@ -433,5 +465,8 @@ func (l *Layer) Recall(node contact.Node, ways []Way) {
 func (l *Layer) Charge(node contact.Node, id contact.BearerID, bytes int64) {
 	if p := l.trunk(node).bearer(id); p != nil {
 		p.account.spendWherever(bytes)
+		p.seat.add(bytes)
+	} else if id == 0 {
+		l.trunk(node).planned.seat.add(bytes)
 	}
 }

@@ -34,7 +34,7 @@ func (p *peer) usable() bool { return p.state() == Up }
 
 // promising reports whether a bearer can carry releases, or has yet to be tried.
 func (p *peer) promising() bool {
-	return p.usable() && p.terms.Left(p.account.Period, p.account.used()) > 0 || p.active && p.state() == Unknown && p.loop.Elapsed()-p.began < downAfter
+	return p.usable() && p.terms.WithLoan(p.account.Period, p.account.limit()-p.terms.Allowance(p.account.Period)).Left(p.account.Period, p.account.used()) > 0 || p.active && p.state() == Unknown && p.loop.Elapsed()-p.began < downAfter
 }
 
 // thrifty reports whether the way's bytes are paid for, or come out of a budget.

@@ -30,7 +30,7 @@ import (
 //
 // On a bearer the version has 64 added, the bearer's id 2 follows "to", and a status with no ack may end in:
 //
-//	credit:  2*first+granted 1 | token 4 | bytes n | owed n | period n | limit n | own n | peer's n | at n
+//	credit:  2*first+granted 1 | token 4 | bytes n | owed n | period n | limit n | own n | peer's n | at n | a carrier's sum n, if any
 //	summons: 4 1 | a standby's id 2
 //
 // On a busy link most datagrams are brief, and the receiver takes the rest from
@@ -203,6 +203,9 @@ func (s *status) append(out []byte, oldest uint64) []byte {
 			for _, n := range c.numbers() {
 				out = appendVarints(out, uint64(max(*n, 0)))
 			}
+			if c.Pooled > 0 {
+				out = appendVarints(out, uint64(c.Pooled))
+			}
 		} else if s.summons != 0 {
 			out = binary.BigEndian.AppendUint16(append(out, summonsKind), uint16(s.summons))
 		}
@@ -309,6 +312,9 @@ func (r *Run) readBody(body []byte) bool {
 		r.status.credit = &credit{first: kind&2 != 0, granted: kind&1 != 0, token: uint32(c.Fixed(4))}
 		for _, n := range r.status.credit.numbers() {
 			*n = int64(c.Varint(maxCount))
+		}
+		if len(c.Rest()) > 0 {
+			r.status.credit.Pooled = int64(c.Varint(maxCount))
 		}
 	}
 	return !c.Failed()

@@ -23,6 +23,9 @@ func (s *sender) nextRun(horizon time.Duration) (run *Run, wake time.Duration) {
 		if len(blocks) == 0 {
 			return nil, wake
 		}
+		if !s.seat.admits(lineFor(s, blocks[0])) {
+			return nil, wake
+		}
 		if wake > 0 {
 			horizon = min(horizon, wake)
 		}
@@ -36,6 +39,8 @@ func (s *sender) nextRun(horizon time.Duration) (run *Run, wake time.Duration) {
 	if run.idle {
 		s.wentIdle()
 	}
+	// The peer must not take the wait for the next turn for a transfer that has broken off.
+	run.idle = s.seat.took(run) || run.idle
 	if s.flow != nil {
 		s.charge(run, blocks[0])
 	}
@@ -130,7 +135,7 @@ func (s *sender) interleave(blocks []*block, horizon time.Duration) *Run {
 	if s.flow != nil {
 		run.Count = min(run.Count, max(s.flow.Room(), 1))
 	}
-	run.Count = min(run.Count, max(s.account.room(), 1))
+	run.Count = min(run.Count, max(s.account.room(), 1), s.seat.room())
 	if s.failed && s.roams() && blocks[0].class >= Routine {
 		s.trickle = s.free + trickleBy*time.Duration(run.Count)*slot
 	}

@@ -55,9 +55,11 @@ type Layer struct {
 	active  bool
 	trunks  map[contact.Node]*trunk
 	ordered []*peer // of every trunk
-	replan  *loop.Alarm
-	clock   clock
-	buffer  buffer
+	// carriers are those of which this node is the hub, by name.
+	carriers map[string]*carrier
+	replan   *loop.Alarm
+	clock    clock
+	buffer   buffer
 }
 
 var _ Links = (*Layer)(nil)
@@ -67,7 +69,7 @@ func New(lp loop.Loop, config Config, radio Radio) *Layer {
 	l := &Layer{
 		loop: lp, radio: radio, timing: radio.Timing(),
 		self: config.Self, ground: config.Ground, repair: config.Repair, ip: config.IP, plan: config.Plan,
-		kv: config.KV, trunks: map[contact.Node]*trunk{},
+		kv: config.KV, trunks: map[contact.Node]*trunk{}, carriers: map[string]*carrier{},
 	}
 	if l.plan == nil {
 		l.plan = new(contact.Plan)

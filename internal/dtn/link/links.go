@@ -118,6 +118,8 @@ type Links interface {
 	Ways(peer contact.Node) []Way
 	// Summon wakes a standby for work that the better bearers refuse. It rests again once it is idle.
 	Summon(peer contact.Node, bearer contact.BearerID)
+	// Borrow sets aside from a carrier's budget what one of its bearers lacks for some bytes of work, and reports whether it could.
+	Borrow(peer contact.Node, bearer contact.BearerID, bytes int64, begun bool) bool
 	// Recall takes the counts that another replica of this site has, which this one may have missed.
 	Recall(peer contact.Node, ways []Way)
 	// Inherit gives a replica that has just become active its predecessor's ways, so that an outage keeps its age.

@@ -40,6 +40,7 @@ type peer struct {
 	reach
 	health
 	account  account
+	seat     *seat // nil unless this node is the hub of a carrier that it takes
 	pacer    pacer
 	surveyor surveyor
 	path     path
@@ -89,6 +90,7 @@ func (p *peer) setActive(active bool) {
 func (p *peer) wake() {
 	if p.sending() {
 		p.sender.dry = 0
+		p.seat.woken()
 		p.pumpSoon()
 	}
 }
@@ -183,6 +185,9 @@ func (p *peer) pump() {
 		}
 	}
 	defer p.path.watch()
+	if !p.seat.admitsStatus() {
+		return
+	}
 	if now < p.closes {
 		p.path.runErrands()
 	}
@@ -252,6 +257,7 @@ func (p *peer) emit(run *Run, to []netip.AddrPort) {
 		p.path.worked = p.path.spoke
 	}
 	if p.account.charge(run, to) {
+		p.seat.occupy(run, to)
 		p.radio.Transmit(run, to)
 	}
 }

@@ -180,7 +180,8 @@ func (s *sender) queueIdleRepair(b *block) {
 		return
 	}
 	b.pass = idlePass
-	if b.bare && b.class == Urgent {
+	// On a carrier, it would pass other sites' work.
+	if b.bare && b.class == Urgent && !s.seat.paced() {
 		s.cover.add(b)
 	} else {
 		s.extra.add(b)

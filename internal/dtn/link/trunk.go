@@ -70,6 +70,9 @@ func (t *trunk) adopt() {
 		}
 	}
 	t.bearers = listed
+	for _, p := range t.ways() {
+		reseat(p)
+	}
 	if len(listed) > 0 {
 		t.reviewSoon()
 	}

@@ -49,6 +49,9 @@ type Way struct {
 	Crossed bool `cbor:"310,keyasint,omitempty"`
 	// Answered marks a standby that answered when it was last tried.
 	Answered bool `cbor:"540,keyasint,omitempty"`
+	// Lent is what the hub has added to the Period's budget from the carrier's, and Lendable what it had left to lend.
+	Lent     int64 `cbor:"541,keyasint,omitempty"`
+	Lendable int64 `cbor:"542,keyasint,omitempty"`
 }
 
 // Offer is room on one bearer, for a bundle of class Worst or better.
@@ -106,6 +109,9 @@ func (p *peer) way() Way {
 	if p.id != 0 {
 		way.Used, way.Period = p.account.used(), p.account.Period
 		way.Sent, way.Crossed = p.account.Own-p.account.balance, p.crossed()
+		if pool := p.account.pool(); pool != nil {
+			way.Lent, way.Lendable = p.account.loan.lent, pool.left()
+		}
 	} else {
 		way.Uncounted = p.ip && len(p.Layer.plan.Bearers(p.self, p.node)) > 0
 	}

@@ -261,6 +261,9 @@ func (p *peer) search(now time.Time, untilPlanned time.Duration) time.Duration {
 	if elapsed < due {
 		return due - elapsed
 	}
+	if p.seat.crowded() {
+		return p.vary(time.Second)
+	}
 	p.window, p.free, p.probed = near, elapsed, elapsed
 	p.ensureSender()
 	p.transmit(p.sender.statusRun(&status{poll: true}), &p.stats.Probes)

@@ -23,6 +23,8 @@ type Input struct {
 	Usage  Usage
 	// Order is from the last call that returned one.
 	Order Order
+	// Crowd is nil unless some link takes a carrier.
+	Crowd *fleet.Crowd
 	// Stretch, if set, says how much longer than planned each contact is supposed to last. Such a
 	// booking shows what more time would gain, and nothing may be sent by it.
 	Stretch func(contact.Contact) time.Duration

@@ -18,6 +18,7 @@ func (b *Booking) bookJob(j *ranked, pieces []span.Set, result *outcome) (late [
 		late = make([]span.Set, len(pieces))
 	}
 	b.applyTerms(j)
+	b.awaitCarriers(j)
 	for i, p := range j.Patches {
 		if len(pieces[i]) == 0 {
 			continue
@@ -145,7 +146,7 @@ func (b *Booking) take(j *ranked, p *pieces.Patch, l lot, route []leg, result *o
 	}
 	b.postpone(j, route, framed)
 	first := b.firstHop(l, route[0])
-	if route[0].window == route[0].edge.open {
+	if route[0].window == route[0].edge.open || route[0].edge.awaitsTurn() {
 		sent := set.And(p.Held)
 		if b.yields { // Only then can a piece be booked twice.
 			sent = b.account(p).queue(first, sent)

@@ -67,6 +67,9 @@ type edge struct {
 	avoid bool
 	// refuses is set while the job that is being booked may not take it.
 	refuses bool
+	// carrier is the rate of the one that it takes, or 0, and turn is when that comes to the job that is being booked.
+	carrier int64
+	turn    float64
 	// rivals is the Rivals of all work on it.
 	rivals func() []fleet.Work
 	// toll is what a route is charged, in seconds, for using it. That of a failing
@@ -78,7 +81,7 @@ type edge struct {
 type window struct {
 	contact     contact.Contact
 	rate, delay float64
-	ends        float64
+	opens, ends float64
 	free        []gap
 	cargo       []Cargo
 	// loaded lasts from the first sending of cargo to the end of the last.
@@ -106,7 +109,10 @@ func (b *Booking) time(at float64) time.Time { return b.Made.Add(seconds(at)) }
 // the receiver's last news: what they should have carried since is presumed to
 // have arrived, so it is not sent again while that news is on its way.
 func (b *Booking) addEdge(from, to *vertex, past bool) {
-	in, l := b.in, &edge{from: from, to: to}
+	in, l := b.in, &edge{from: from, to: to, turn: -never}
+	if c, carried := fleet.CarrierOf(in.Fleet, from.Site, to.Site); carried {
+		l.carrier = c.Rate
+	}
 	since, goodput := b.Made, usualGoodput
 	switch {
 	case from.Site == in.Fleet.Self:
@@ -145,15 +151,15 @@ func (b *Booking) addEdge(from, to *vertex, past bool) {
 		if !ok {
 			return nil
 		}
-		return b.reserve(newWindow(expect(from.Site, survey, c), goodput, b.at(fleet.Later(c.Start, since)), b.at(in.endOf(c))))
+		return b.reserve(newWindow(l.within(expect(from.Site, survey, c)), goodput, b.at(fleet.Later(c.Start, since)), b.at(in.endOf(c))))
 	}
 	if from.Site == in.Fleet.Self && to.Open {
 		// The link knows better than the plan how long this one lasts, and at what rate.
-		l.open = newWindow(to.Contact, goodput, 0, b.at(to.Contact.End))
+		l.open = newWindow(l.within(to.Contact), goodput, 0, b.at(to.Contact.End))
 		l.windows = append(l.windows, l.open)
 		// What the link has taken already goes first.
 		free := &l.open.free[0]
-		free.from = min(max(0, free.to-float64(in.Links.Room(to.Node))/l.open.rate), mostBacklog)
+		free.from = min(max(0, free.to-float64(in.Links.Room(to.Node))/(goodput*float64(to.Contact.Rate))), mostBacklog)
 		b.stretchOpen(l.open)
 		b.reserve(l.open)
 		b.open = append(b.open, l)
@@ -189,7 +195,7 @@ func (l *edge) deliversInThePast() bool {
 }
 
 func newWindow(c contact.Contact, goodput, from, to float64) *window {
-	return &window{contact: c, rate: float64(c.Rate) * goodput, delay: c.Delay.Seconds(), ends: to, free: []gap{{from, to}}}
+	return &window{contact: c, rate: float64(c.Rate) * goodput, delay: c.Delay.Seconds(), opens: from, ends: to, free: []gap{{from, to}}}
 }
 
 // share is the part of the whole contact that some bytes would take.
@@ -303,7 +309,7 @@ func (b *Booking) search(cluster *vertex, size float64) (route []leg, ok bool) {
 		if l.from.at == never || cluster.holder && l.from.Site == b.fleet.Self {
 			continue
 		}
-		if hop, ok := l.earliest(l.from.at, -never, size); ok && hop.lands+l.from.toll+l.toll < best {
+		if hop, ok := l.earliest(max(l.from.at, l.turn), -never, size); ok && hop.lands+l.from.toll+l.toll < best {
 			last, best = hop, hop.lands+l.from.toll+l.toll
 		}
 	}

@@ -79,7 +79,7 @@ func (f form) of(m message.Member) message.Member {
 		m.Machines = 0
 	}
 	if f == far {
-		m.Bearers = nil
+		m.Bearers, m.Carrier = nil, contact.Carrier{}
 	}
 	return m
 }

@@ -22,6 +22,9 @@ func (d *Draft) compareBearers(was, is message.Member) {
 	if !slices.Equal(was.Public, is.Public) {
 		d.change("%s: public addresses %v, from %v", is.Name, is.Public, was.Public)
 	}
+	if was.Carrier.Name != is.Carrier.Name {
+		d.change("%s: carrier %s, from %s", is.Name, cmp.Or(is.Carrier.Name, "none"), cmp.Or(was.Carrier.Name, "none"))
+	}
 	changes := len(d.Changes)
 	for i := range is.Bearers {
 		b := &is.Bearers[i]
@@ -31,8 +34,10 @@ func (d *Draft) compareBearers(was, is message.Member) {
 			d.change("%s: add bearer %s, to %s", is.Name, b.Name, d.name(b.Hub))
 		} else {
 			b.Grants = was.Bearers[at].Grants
-			if !reflect.DeepEqual(*b, was.Bearers[at]) {
+			if old := was.Bearers[at]; !reflect.DeepEqual(ownTerms(*b), ownTerms(old)) {
 				d.change("%s: change bearer %s", is.Name, b.Name)
+			} else if b.Budget != old.Budget && b.Carrier == old.Carrier {
+				d.change("%s: its own part of %s is %s, from %s", is.Name, b.Carrier.Name, units.Size(b.Budget.Bytes), units.Size(old.Budget.Bytes))
 			}
 		}
 	}
@@ -41,7 +46,7 @@ func (d *Draft) compareBearers(was, is message.Member) {
 			d.change("%s: remove bearer %s", is.Name, old.Name)
 		}
 	}
-	if len(d.Changes) == changes && !reflect.DeepEqual(was.Bearers, is.Bearers) {
+	if len(d.Changes) == changes && !slices.EqualFunc(was.Bearers, is.Bearers, func(a, b contact.Bearer) bool { return a.Name == b.Name }) {
 		d.change("%s: reorder its bearers", is.Name)
 	}
 }

@@ -52,6 +52,9 @@ func Fleet(old spec.Fleet, charter message.Charter, input api.NewFleet, members 
 	if err := draft.checkBearers(sites.old, plan, input.ForceBearers, byRoot, facts, now); err != nil {
 		return Draft{}, err
 	}
+	if err := compareCarriers(&draft, charter, facts, now); err != nil {
+		return Draft{}, err
+	}
 	if err := draft.checkLineage(input, old, charter, facts.Edits); err != nil {
 		return Draft{}, err
 	}

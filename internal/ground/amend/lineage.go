@@ -102,6 +102,9 @@ func entries(fleet spec.Fleet, charter message.Charter) map[contact.Node]entry {
 			bearer.Grants = nil // they are not in the fleet file
 			bearers = append(bearers, wire.Encode(bearer))
 		}
+		if member.Carrier.Name != "" {
+			bearers = append(bearers, wire.Encode(member.Carrier))
+		}
 		all[member.Node] = entry{asJSON(sites[member.Node]), asJSON(member.Addresses), asJSON(member.Public), asJSON(bearers)}
 	}
 	return all

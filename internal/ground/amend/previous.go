@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"lodestar/api"
+	"lodestar/internal/dtn/contact"
 	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
@@ -21,4 +22,15 @@ func checkWidth(fleet spec.Fleet, ground level.Level) error {
 // endorsed reports whether the root stands behind a list of members. Release 3.1 signs no directory, so below level 4 any passes.
 func endorsed(input api.NewFleet, charter message.Charter, root Root) bool {
 	return !input.KeepKeys && (charter.Ground().Level < level.Fourth || root.EndorsesMembers(input.Members, input.Endorsement))
+}
+
+// checkCarrierLevel refuses a carrier that release 3.1 would ignore at its hub, or drop from the ground's charter.
+func checkCarrierLevel(c contact.Carrier, sites roster, old message.Charter) error {
+	ground := old.Ground()
+	for _, site := range []*message.Member{&ground, sites.numbered[c.Hub]} {
+		if site != nil && site.Level < level.Fourth {
+			return fmt.Errorf("carrier %s needs level %v at %s; run `lodestar levels raise %[3]s`", c.Name, level.Fourth, site.Name)
+		}
+	}
+	return nil
 }

@@ -225,6 +225,7 @@ func (s *Server) addFleet() {
 		return view.Only(status.Excerpt(in)).Queue()
 	})
 	read(s, "/v1/links", "links", "The bearers and IP links, with what they have used", func(view status.View, in anySite) ([]api.Link, error) { return view.Links(in.Site) })
+	read(s, "/v1/carriers", "carriers", "The carriers that sites share, with what they have used", func(view status.View, _ struct{}) ([]api.Carrier, error) { return status.Carriers(view), nil })
 	write(s, http.MethodPost, "/v1/links/spend", "spend", "Let some bytes cross a bearer, beyond its budget and at any priority", s.ground.Spend)
 	read(s, "/v1/plan", "plan", "The contact plan, as a file", func(view status.View, in api.PlanQuery) (api.PlanFile, error) { return view.PlanFile(in) })
 	route(s, http.MethodGet, "/v1/plan/behind", "behind", "The sites that have yet to confirm a change of the plan or the fleet",

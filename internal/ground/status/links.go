@@ -73,7 +73,11 @@ func (v View) Links(site string) ([]api.Link, error) {
 			}
 		}
 		if period, used := fleet.Count(b, w.Way, v.now); b.Name != "" {
-			row.Used, row.Period, row.Budget, row.Cost = used, b.Budget.Unit(), b.Allowance(period), b.Price(used)
+			row.Used, row.Period, row.Budget, row.Cost = used, b.Budget.Unit(), fleet.WithLoans(b, w.Way, period).Allowance(period), b.Price(used)
+		}
+		row.Carrier = b.Carrier.Name
+		if b.Name == "" {
+			row.Carrier = v.Network.Plan().Carriers()[contact.Link{From: b.Hub, To: b.Site}].Name
 		}
 		links = append(links, row)
 	}
@@ -132,13 +136,14 @@ func (v View) linkAlerts() (alerts []api.Alert) {
 			alerts = append(alerts, alert)
 		}
 	}
-	return alerts
+	return append(alerts, carrierAlerts(v)...)
 }
 
 // budgetTrouble gives the mark that a bearer's count has passed, if any, and says what follows.
 func (v View) budgetTrouble(w hubWay) (mark, text string) {
 	b := w.bearer
 	period, used := fleet.Count(b, w.Way, v.now)
+	b = fleet.WithLoans(b, w.Way, period)
 	allowance := b.Allowance(period)
 	state := fmt.Sprintf("%s of its %s for the %s", units.Size(min(used, allowance)), units.Size(allowance), b.Budget.Unit())
 	renewed := b.Budget.Start(period + 1).Format(time.DateOnly)
@@ -148,7 +153,7 @@ func (v View) budgetTrouble(w hubWay) (mark, text string) {
 		return "spent", fmt.Sprintf("its %s for the %s is spent, and it carries nothing until %s", units.Size(allowance), b.Budget.Unit(), renewed)
 	case b.Left(period, used) == 0:
 		return "95%", fmt.Sprintf("it has used %s, and carries only intents and reports until %s", state, renewed)
-	case used >= allowance/4*3:
+	case used >= allowance/4*3 && !b.Pooled(): // its carrier has one alert for all
 		return "75%", "it has used " + state
 	}
 	return "", ""
@@ -243,6 +248,7 @@ func (v View) bearerWait(pair *ledger.Pair, step ledger.Step, foresee func() pla
 	for _, w := range ways {
 		b, refusal := w.bearer, fleet.Refuses(w.bearer, w.Way, work, v.now)
 		period, used := fleet.Count(b, w.Way, v.now)
+		b = fleet.WithLoans(b, w.Way, period).WithLoan(period+1, b.Carrier.Common())
 		switch {
 		case w.Crossed && b.Budget.Bytes > 0:
 			sentences = append(sentences, fmt.Sprintf("a node there runs release 2.0, whose upgrade must fit three times in the %s that %s has left", units.Size(b.Left(period, used)), b.Name))

@@ -87,7 +87,10 @@ func New(seed uint64) (*Case, error) {
 	drawEdits(c)
 	drawGrants(c)
 	drawOwnValues(c)
-	return c, drawBearers(c)
+	if err := drawBearers(c); err != nil {
+		return nil, err
+	}
+	return c, drawCarriers(c)
 }
 
 func (d *drawer) drawOverRadios(seed uint64) (*Case, error) {

@@ -46,8 +46,9 @@ type Emulator struct {
 	closed  chan struct{}
 	running sync.WaitGroup
 
-	mutex   sync.Mutex
-	flights map[way]*flight
+	mutex    sync.Mutex
+	flights  map[way]*flight
+	carriers carriers
 
 	// frontOf is by a node's address, and behind gives that for a front's.
 	frontOf map[netip.AddrPort]netip.AddrPort
@@ -67,6 +68,7 @@ func Start(config Config) (*Emulator, error) {
 		routers: newRouters(config.Weather), bearers: newBearers(config.Weather), fronts: map[netip.AddrPort]*udp.Socket{},
 	}
 	e.plan.Store(config.Plan)
+	e.carriers = newCarriers(config.Weather, e.fleetTime(queueLimit))
 	if err := e.openFronts(); err != nil {
 		return nil, errors.Join(err, e.Close())
 	}
@@ -106,6 +108,9 @@ func (e *Emulator) Bills() []Bill {
 	defer e.routing.Unlock()
 	return e.bearers.bills()
 }
+
+// Carriers lists what each has been given.
+func (e *Emulator) Carriers() []CarrierUse { return e.carriers.uses() }
 
 // Close drops what is in flight. Call it once.
 func (e *Emulator) Close() error {
@@ -162,7 +167,7 @@ func (e *Emulator) flightOf(route way) *flight {
 	}
 	random := rand.New(rand.NewPCG(e.config.Seed, uint64(route.From)<<32|uint64(route.To)))
 	f := &flight{path: route.newPath(e.config.Weather, e.config.Epoch, random), changed: make(chan struct{}, 1)}
-	e.flights[route], f.path.queue = f, e.fleetTime(f.path.queue)
+	e.flights[route], f.path.queue, f.path.carrier = f, e.fleetTime(f.path.queue), e.carriers.of(route)
 	e.running.Go(func() { e.deliver(f) })
 	return f
 }

@@ -47,6 +47,11 @@ func (l landing) equal(m landing) bool { return l.from == m.from && slices.Equal
 func (f *flight) offer(e *Emulator, a airborne, t time.Time) {
 	p, data := f.path, a.data
 	defer func() { f.offered.Store(p.bytes) }()
+	t, _, passed := p.carrier.pass(t, int64(len(data)+link.Headers))
+	if !passed {
+		p.overflow(t, int64(len(data)+link.Headers))
+		return
+	}
 	leaves, c, open := p.depart(e.plan.Load(), t)
 	if !open {
 		return

@@ -21,6 +21,7 @@ type path struct {
 	ip        bool
 	queue     time.Duration
 	downloads []*download
+	carrier   *carrier
 
 	free  time.Time           // when the transmitter has sent all that it was given
 	bytes int64               // offered in windows

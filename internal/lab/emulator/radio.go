@@ -33,6 +33,7 @@ type Radio struct {
 	stations map[contact.Node]*station
 	routers  map[contact.Node]*router
 	bearers  bearers
+	carriers carriers
 	// A host is given an address when it first has links.
 	hosts       map[*world.Host]netip.AddrPort
 	sites       map[contact.Node][]netip.AddrPort
@@ -68,7 +69,8 @@ type stretch struct{ first, end int }
 func NewRadio(w *world.World, plan *contact.Plan, weather Weather) *Radio {
 	return &Radio{
 		world: w, plan: plan, weather: weather, stations: map[contact.Node]*station{},
-		routers: newRouters(weather), bearers: newBearers(weather), hosts: map[*world.Host]netip.AddrPort{}, sites: map[contact.Node][]netip.AddrPort{},
+		routers: newRouters(weather), bearers: newBearers(weather), carriers: newCarriers(weather, queueLimit),
+		hosts: map[*world.Host]netip.AddrPort{}, sites: map[contact.Node][]netip.AddrPort{},
 	}
 }
 
@@ -112,6 +114,9 @@ func (r *Radio) Bytes() map[contact.Link]int64 {
 
 // Bills lists every bearer's.
 func (r *Radio) Bills() []Bill { return r.bearers.bills() }
+
+// Carriers lists what each has been given.
+func (r *Radio) Carriers() []CarrierUse { return r.carriers.uses() }
 
 // Downloaded is what a link's Downloads have carried.
 func (r *Radio) Downloaded(l contact.Link) (bytes int64) {
@@ -208,7 +213,7 @@ func (r *Radio) path(w way) *path {
 			name += w.bearer.Name
 		}
 		p = w.newPath(r.weather, world.Epoch, r.world.NewRand(name))
-		paths[w] = p
+		p.carrier, paths[w] = r.carriers.of(w), p
 	}
 	return p
 }
@@ -216,7 +221,11 @@ func (r *Radio) path(w way) *path {
 // carry takes a run between two addresses, or by radio if they are zero.
 func (r *Radio) carry(run *link.Run, w way, between exchange) {
 	p, here := r.path(w), r.station(run.From).world
-	now := world.Epoch.Add(here.Now())
+	now, carried, passed := p.carrier.pass(world.Epoch.Add(here.Now()), run.Bytes(run.Count))
+	if !passed {
+		p.overflow(now, run.Bytes(run.Count))
+		return
+	}
 	start, c, open := p.depart(r.plan, now)
 	if !open {
 		return
@@ -249,7 +258,7 @@ func (r *Radio) carry(run *link.Run, w way, between exchange) {
 		t = until
 	}
 	if len(heard) > 0 {
-		here.Send(r.station(run.To).world, p.free.Add(c.Delay).Sub(world.Epoch), func() { r.deliver(run, w, heard, between) })
+		here.Send(r.station(run.To).world, later(p.free, carried).Add(c.Delay).Sub(world.Epoch), func() { r.deliver(run, w, heard, between) })
 	}
 }
 

@@ -20,6 +20,8 @@ type Weather struct {
 	IP        []IPSite      `yaml:"ip"`
 	Downloads []Download    `yaml:"downloads"`
 	Bearers   []Bearer      `yaml:"bearers"`
+	// Carriers come from the fleet file.
+	Carriers []Carrier `yaml:"-"`
 }
 
 // LinkWeather gives fractions of a link's datagrams.

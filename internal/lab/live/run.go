@@ -215,8 +215,8 @@ func (r *run) play(ctx context.Context, o *operators, faults []scenario.Fault) e
 	for link, bytes := range r.stage.LinkBytes() {
 		r.log.Add(record.Event{Kind: record.Link, From: uint64(link.From), To: uint64(link.To), Bytes: bytes})
 	}
-	for _, bill := range scenario.BillEvents(r.stage.Bills()) {
-		r.log.Add(bill)
+	for _, count := range append(scenario.BillEvents(r.stage.Bills()), scenario.CarrierEvents(r.stage.Carriers())...) {
+		r.log.Add(count)
 	}
 	r.log.Add(record.Event{Kind: record.Run, Mode: record.Processes, Speed: r.Speed, Seconds: record.Seconds(covered)})
 	if err == nil {

@@ -50,9 +50,10 @@ const (
 	Granted    Kind = "granted"    // T, From, To, Ends, Seconds: the contact that was to end then lasts so much longer
 	Outcome    Kind = "outcome"    // T, Cluster, App, Generation, State: the ground's history, in the end
 
-	Link  Kind = "link"  // From, To, Bytes
-	Bill  Kind = "bill"  // T (the start of a day), From (a site), Name (its bearer), Bytes (both ways)
-	Relay Kind = "relay" // Name, PeakBytes
+	Link    Kind = "link"    // From, To, Bytes
+	Bill    Kind = "bill"    // T (the start of a day), From (a site), Name (its bearer), Bytes (both ways)
+	Carrier Kind = "carrier" // Name, Bytes (from its hub), Over (those that its rate had no room for), Seconds (of transmitting)
+	Relay   Kind = "relay"   // Name, PeakBytes
 )
 
 // The modes of a run.
@@ -109,6 +110,7 @@ type Event struct {
 	From  uint64  `json:"from"`
 	To    uint64  `json:"to"`
 	Bytes int64   `json:"bytes"`
+	Over  int64   `json:"over"`
 	Ends  float64 `json:"ends"`
 
 	Name      string `json:"name"`
@@ -177,6 +179,8 @@ func (e Event) fields() []any {
 		return []any{"from", e.From, "to", e.To, "bytes", e.Bytes}
 	case Bill:
 		return []any{"t", e.T, "from", e.From, "name", e.Name, "bytes", e.Bytes}
+	case Carrier:
+		return []any{"name", e.Name, "bytes", e.Bytes, "over", e.Over, "seconds", e.Seconds}
 	case Relay:
 		return []any{"name", e.Name, "peak_bytes", e.PeakBytes}
 	}

@@ -12,36 +12,36 @@ import (
 	"lodestar/internal/platform/yamlfile"
 )
 
-// Bearer finds one of a site's in the fleet file.
-func (s *Scenario) Bearer(node contact.Node, name string) (contact.Bearer, bool) {
-	if name == "" {
-		return contact.Bearer{}, false
-	}
-	for _, site := range s.Fleet.Sites() {
-		if site.Node != node {
-			continue
-		}
-		for _, b := range s.Fleet.BearersOf(site) {
-			if b.Name == name {
-				return b, true
+// Bearers has the fleet file's, by site and name.
+type Bearers map[contact.Node]map[string]contact.Bearer
+
+// Bearers indexes them.
+func (s *Scenario) Bearers() Bearers {
+	all := Bearers{}
+	for _, ways := range s.Fleet.Ways() {
+		for _, b := range ways.Bearers {
+			if all[b.Site] == nil {
+				all[b.Site] = map[string]contact.Bearer{}
 			}
+			all[b.Site][b.Name] = b
 		}
 	}
-	return contact.Bearer{}, false
+	return all
 }
 
 // Links lists every link that is ever open, by the plan, the weather or a bearer, in order.
 func (s *Scenario) Links() []contact.Link {
 	var bearers []contact.Bearer
-	for _, site := range s.Fleet.Sites() {
-		bearers = append(bearers, s.Fleet.BearersOf(site)...)
+	for _, ways := range s.Fleet.Ways() {
+		bearers = append(bearers, ways.Bearers...)
 	}
 	return emulator.Links(s.Plan.WithBearers(bearers), s.Weather)
 }
 
 func (s *Scenario) checkBearers() error {
+	listed := s.Bearers()
 	for i, row := range s.Weather.Bearers {
-		if _, known := s.Bearer(row.Node, row.Name); !known {
+		if _, known := listed[row.Node][row.Name]; !known {
 			return yamlfile.Field(fmt.Sprintf("bearers[%d]", i), "node %d has no bearer %q in %s", row.Node, row.Name, FleetFile)
 		}
 	}

@@ -141,6 +141,7 @@ func (r *reader) weather(path string, data []byte) error {
 	if err != nil {
 		return err
 	}
+	r.Weather.Carriers = carriersOf(r.Fleet)
 	return file.Locate(r.checkBearers())
 }
 

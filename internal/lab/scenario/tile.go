@@ -28,6 +28,7 @@ func (s *Scenario) Tile(copies int) (*Scenario, error) {
 	for index := range copies {
 		t := tile{index, stride, s.Fleet.Ground.Node}
 		t.addSites(big, s)
+		t.addCarriers(big, s)
 		t.addLinks(&schedule, &big.Weather, s)
 		t.addWork(big, s)
 		for _, offer := range s.Offers {
@@ -41,6 +42,7 @@ func (s *Scenario) Tile(copies int) (*Scenario, error) {
 	}
 	SortFaults(big.Faults)
 	slices.SortStableFunc(big.Offers, func(a, b Offer) int { return cmp.Compare(a.At, b.At) })
+	big.Weather.Carriers = carriersOf(big.Fleet)
 	var err error
 	big.Plan, err = contact.NewPlan(schedule)
 	return big, err
@@ -74,7 +76,9 @@ func (t tile) selector(s emulator.Selector) emulator.Selector {
 
 func (t tile) site(site spec.Site) spec.Site {
 	site.Name, site.Node, site.Bearers = t.name(site.Name), t.node(site.Node), slices.Clone(site.Bearers)
+	site.Carrier = t.carrier(site.Carrier)
 	for i, b := range site.Bearers {
+		site.Bearers[i].Carrier = t.carrier(b.Carrier)
 		if b.To != "" && b.To != spec.GroundName {
 			site.Bearers[i].To = t.name(b.To)
 		}

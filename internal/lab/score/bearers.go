@@ -14,8 +14,9 @@ import (
 
 // bearerLinks gives both directions of each bearer that the weather has.
 func bearerLinks(s *scenario.Scenario) (links []*link) {
+	listed := s.Bearers()
 	for _, real := range s.Weather.Bearers {
-		b, _ := s.Bearer(real.Node, real.Name)
+		b := listed[real.Node][real.Name]
 		for _, ends := range []contact.Link{{From: b.Hub, To: b.Site}, {From: b.Site, To: b.Hub}} {
 			l := &link{from: uint64(ends.From), to: uint64(ends.To), paid: b.Paid(), capacity: never} // what it drops is billed too
 			l.windows = []window{{0, s.End().Seconds(), float64(real.Rate), real.Delay}}
@@ -61,12 +62,12 @@ func (c *checker) checkBills(events []record.Event) {
 		bearer string
 		start  time.Time
 	}
-	totals := map[period]int64{}
+	totals, listed := map[period]int64{}, s.Bearers()
 	for _, e := range events {
 		if e.Kind == record.Link && s.Plan.Metered(contact.Node(e.From), contact.Node(e.To)) {
 			r.PaidBytes += e.Bytes
 		}
-		b, known := s.Bearer(contact.Node(e.From), e.Name)
+		b, known := listed[contact.Node(e.From)][e.Name]
 		if e.Kind != record.Bill || !known {
 			continue
 		}
@@ -82,7 +83,7 @@ func (c *checker) checkBills(events []record.Event) {
 	for _, p := range slices.SortedFunc(maps.Keys(totals), func(a, b period) int {
 		return cmp.Or(a.start.Compare(b.start), cmp.Compare(a.site, b.site), cmp.Compare(a.bearer, b.bearer))
 	}) {
-		if b, _ := s.Bearer(p.site, p.bearer); b.Budget.Bytes > 0 && totals[p] > b.Budget.Bytes*c.counts(b, p.start) {
+		if b := listed[p.site][p.bearer]; b.Budget.Bytes > 0 && !b.Pooled() && totals[p] > b.Budget.Bytes*c.counts(b, p.start) {
 			r.broke(Budget, "bearer %s of node %d carried %d bytes from %s, over its budget of %d", b.Name, b.Site, totals[p], p.start.Format(time.DateOnly), b.Budget.Bytes)
 		}
 	}

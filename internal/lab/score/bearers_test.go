@@ -36,3 +36,23 @@ func TestABudgetStartsAgainOnlyIfBothEndsLoseTheCountAtOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestACarrierIsHeldToItsRateAndItsBearersTogetherToItsBudget(t *testing.T) {
+	usual := files
+	defer func() { files = usual }()
+	files = maps.Clone(usual)
+	fleet := bytes.Replace(usual[scenario.FleetFile], []byte("name: c,"), []byte("name: c, bearers: [{name: a, via: eth0, carrier: ku}, {name: b, via: eth1, carrier: ku}],"), 1)
+	files[scenario.FleetFile] = append(fleet, "\ncarriers: [{name: ku, rate: 1MB/s, budget: 10MB/day}]\n"...)
+	bill := func(name string, bytes int64) record.Event {
+		return record.Event{Kind: record.Bill, From: 3, Name: name, Bytes: bytes}
+	}
+	for want, events := range map[string]map[string]record.Event{
+		"":                           {"a": bill("a", 9e6), "b": bill("b", 1e6), "ku": {Kind: record.Carrier, Name: "ku", Bytes: 9e6}},
+		"carried 11000000 bytes":     {"a": bill("a", 6e6), "b": bill("b", 5e6)},
+		"1200 bytes beyond its rate": {"ku": {Kind: record.Carrier, Name: "ku", Bytes: 9e6, Over: 1200}},
+	} {
+		if findings := checkWith(t, "rough: true\n", "", "", events); want == "" && len(findings) > 0 || want != "" && !found(findings, want) {
+			t.Errorf("%q: %v", want, findings)
+		}
+	}
+}

@@ -151,6 +151,9 @@ func (r *Result) Report() string {
 	if r.PaidBytes > 0 {
 		say("%.3f MB of that was paid for; bearers cost %.2f", float64(r.PaidBytes)/1e6, r.Cost)
 	}
+	for _, c := range r.Carriers {
+		say("carrier %s was given %.1f MB, which took it %.0f s", c.Name, float64(c.Bytes)/1e6, c.Seconds)
+	}
 	if undelivered := r.undelivered(); undelivered > 0 {
 		say("%d of %d pairs were never delivered", undelivered, len(r.Pairs))
 	}

@@ -40,7 +40,7 @@ const (
 	Available Promise = "available"
 	// Possible is that the record fits the links and the relays' storage.
 	Possible Promise = "possible"
-	// Budget is that no bearer carries more than its own.
+	// Budget is that no bearer or carrier carries more than its own, and no carrier is given more than its rate.
 	Budget Promise = "budget"
 	// Unasked is that a release is sent ahead only where it may be, and cannot be read there.
 	Unasked Promise = "unasked"
@@ -96,6 +96,8 @@ type Result struct {
 	ReturnBytes float64
 
 	Grants Grants
+	// Carriers are the record's counts.
+	Carriers []record.Event
 
 	// Lost are the ops whose every copy went with the ground's disks.
 	Lost []LostOp
@@ -205,6 +207,7 @@ func Check(s *scenario.Scenario, events []record.Event) *Result {
 	c.checkHolds(events)
 	c.checkLinks(events, needed)
 	c.checkBills(events)
+	checkCarriers(c, events)
 	return c.Result
 }
 

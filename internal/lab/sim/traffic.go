@@ -156,6 +156,7 @@ func (r *run) linkEvents() (events []record.Event) {
 		events = append(events, record.Event{Kind: record.Link, From: uint64(l.From), To: uint64(l.To), Bytes: bytes[l]})
 	}
 	events = append(events, scenario.BillEvents(r.radio.Bills())...)
+	events = append(events, scenario.CarrierEvents(r.radio.Carriers())...)
 	for _, relay := range r.scenario.Fleet.Relays {
 		events = append(events, record.Event{Kind: record.Relay, Name: relay.Name, PeakBytes: r.storage[relay.Name].peak})
 	}

@@ -228,6 +228,9 @@ func (s *Stage) LinkBytes() map[contact.Link]int64 { return s.emulator.Bytes() }
 // Bills is what each bearer has been given.
 func (s *Stage) Bills() []emulator.Bill { return s.emulator.Bills() }
 
+// Carriers lists what each has been given by this host.
+func (s *Stage) Carriers() []emulator.CarrierUse { return s.emulator.Carriers() }
+
 // Client is an administrator's, of some ground replicas or else of all.
 func (s *Stage) Client(urls ...string) (*api.Client, error) {
 	if len(urls) == 0 {

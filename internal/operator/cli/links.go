@@ -21,7 +21,7 @@ func newLinks(term *terminal) *cobra.Command {
 	command := &cobra.Command{
 		Use: "links [SITE]", Short: "List the bearers and IP links, with their state and what they have used", GroupID: groupFleet, Args: cobra.MaximumNArgs(1),
 	}
-	command.AddCommand(newSpend(term))
+	command.AddCommand(newSpend(term), newCarriers(term))
 	return operatorCommand(command, func(cmd *cobra.Command, client *api.Client, args []string) error {
 		links, err := client.Links(cmd.Context(), cmp.Or(args...))
 		if err != nil {
@@ -47,7 +47,11 @@ func printLinks(term *terminal, w io.Writer, links []api.Link) {
 		if l.RoundTripSeconds > 0 {
 			roundTrip = time.Duration(l.RoundTripSeconds * float64(time.Second)).Round(time.Millisecond).String()
 		}
-		out.row(l.Site, cmp.Or(l.Bearer, "(planned)"), l.Hub, l.State, optionalStamp(l.Since), l.Over, rate, roundTrip, l.Carries, usedText(l))
+		hub := l.Hub
+		if l.Carrier != "" {
+			hub += " on " + l.Carrier
+		}
+		out.row(l.Site, cmp.Or(l.Bearer, "(planned)"), hub, l.State, optionalStamp(l.Since), l.Over, rate, roundTrip, l.Carries, usedText(l))
 	}
 	out.end()
 }

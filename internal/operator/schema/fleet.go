@@ -26,6 +26,8 @@ var siteKeys = map[string]string{
 	"bearers.carries": "`urgent`, `routine` (and urgent) or `all`. Unless this is given, one with a `cost` carries only urgent work while the site has a free way.",
 	"bearers.cost":    "A price in any one currency, such as `6/MB`.",
 	"bearers.budget":  "The most IP bytes, both ways together, such as `50MB/month` or `2GB/day`; at least 1 MB.",
+	"bearers.carrier": "The [carrier](carriers.md) that it shares with other sites.",
+	"carrier":         "The [carrier](carriers.md) that a relay's or cluster's planned contacts from that carrier's hub take.",
 
 	"gateways.protocol": "`tcpcl` (version 4, the default) or `stcp`.",
 	"gateways.connect":  "The gateway's address; port 4556 unless given.",
@@ -34,6 +36,12 @@ var siteKeys = map[string]string{
 }
 
 var fleetKeys = map[string]string{
+	"carriers":        "Capacity that the links from one hub to many sites [share](carriers.md).",
+	"carriers.name":   "What a site or a bearer calls it.",
+	"carriers.hub":    "The relay that sends on it; default the one that its bearers call, or else the ground.",
+	"carriers.rate":   "The most that the hub sends to all its sites together, such as `45Mbit/s`.",
+	"carriers.budget": "The most IP bytes of all its bearers, both ways together, such as `500GB/month`; at least 4 MB for each.",
+
 	"ground.zones": "One name for each of its addresses, for [what may be lost with it](regions.md).",
 
 	"ground.tls":             "[Your own certificate](install.md#use-your-own-certificate) for the API and the console.",

@@ -57,6 +57,8 @@ type Member struct {
 	// Public replace Addresses for the sites that call it.
 	Public  []string         `cbor:"230,keyasint,omitempty"`
 	Bearers []contact.Bearer `cbor:"231,keyasint,omitempty"`
+	// Carrier is that of the planned contacts from its hub to this site.
+	Carrier contact.Carrier `cbor:"232,keyasint,omitzero"`
 }
 
 // PublicKeys are a site's.
@@ -158,6 +160,9 @@ func (c Charter) Fingerprint(fleet spec.Fleet) digest.Short {
 	var addresses []string
 	for _, member := range c.Members {
 		addresses = append(append(addresses, member.Addresses...), member.Public...)
+		if member.Carrier.Name != "" {
+			addresses = append(addresses, member.Name, string(wire.Encode(member.Carrier)))
+		}
 		for _, bearer := range member.Bearers {
 			bearer.Grants = nil // they are not in the fleet file
 			addresses = append(addresses, string(wire.Encode(bearer)))

@@ -17,11 +17,13 @@ func MembersOf(fleet spec.Fleet) []Member {
 		members = append(members, Member{Node: cluster.Node, Name: cluster.Name, Role: Cluster})
 	}
 	sites := fleet.Sites()
+	for i, ways := range fleet.Ways() {
+		members[i].Bearers, members[i].Carrier = ways.Bearers, ways.Carrier
+	}
 	if !slices.ContainsFunc(sites, func(site spec.Site) bool { return site.Radio.IsZero() || len(site.Bearers) > 0 }) {
 		return members
 	}
 	for i, site := range sites {
-		members[i].Bearers = fleet.BearersOf(site)
 		for _, address := range site.Public {
 			members[i].Public = append(members[i].Public, address.String())
 		}

@@ -37,6 +37,7 @@ type Bearer struct {
 	Carries  Carries  `yaml:"carries"`
 	Cost     Cost     `yaml:"cost"`
 	Budget   Budget   `yaml:"budget"`
+	Carrier  string   `yaml:"carrier"`
 }
 
 // Prefix is a network, or one address.
@@ -176,8 +177,8 @@ func (b *Budget) UnmarshalText(text []byte) error {
 	return nil
 }
 
-// BearersOf gives a site's bearers as the charter has them.
-func (f Fleet) BearersOf(site Site) (bearers []contact.Bearer) {
+// bearersOf gives a site's bearers as the charter has them, but for their carriers.
+func (f Fleet) bearersOf(site Site) (bearers []contact.Bearer) {
 	for _, b := range site.Bearers {
 		hub, _ := f.hub(b)
 		one := contact.Bearer{

@@ -34,7 +34,7 @@ func TestBearersAreReadAsPeopleWriteThem(t *testing.T) {
 		{Name: "leo", Site: 3, Hub: 1, Via: "192.168.100.0/24", Budget: contact.Budget{Bytes: 2e9, Daily: true}, Cost: 0.0005, Proxy: "http://gw:3128", Limit: 250_000},
 		{Name: "certus", Site: 3, Hub: 1, SeenFrom: []string{"198.51.100.9/32"}, Standby: true, Carries: contact.CarriesUrgent, Cost: 6, Budget: contact.Budget{Bytes: 50e6}},
 	}
-	if got := fleet.BearersOf(fleet.Clusters[0].Site); !reflect.DeepEqual(got, want) {
+	if got := fleet.Ways()[2].Bearers; !reflect.DeepEqual(got, want) {
 		t.Errorf("got  %+v\nwant %+v", got, want)
 	}
 }

@@ -28,11 +28,20 @@ export function linksCard(site) {
   const links = read(site ? withQuery('links', {site}) : 'links');
   if (!links?.length) return null;
   const columns = {
-    'Site': link => link.site, 'Bearer': link => link.bearer || muted('planned'), 'To': link => link.hub,
+    'Site': link => link.site, 'Bearer': link => link.bearer || muted('planned'), 'To': link => link.carrier ? `${link.hub} on ${link.carrier}` : link.hub,
     'State': link => [badge(looks[link.state], link.state), link.since && [' ', muted(relative(link.since))]], 'Over': link => link.over,
     'Rate#': link => link.rate && `${size(link.rate)}/s`, 'Round trip#': link => link.roundTripSeconds && `${Math.round(link.roundTripSeconds * 1000)} ms`,
     'Carries': link => link.carries, 'Used': used,
     'Exception': hasRole('admin') && links.some(hasTerms) && (link => hasTerms(link) && button('Spend…', () => spend(link))),
   };
   return card('Links', null, fold('links', links.toSorted((a, b) => isWell(a) - isWell(b)), 20, shown => table(shown, link => `${link.site}/${link.hub}/${link.bearer}`, columns)));
+}
+
+export function carriersCard() {
+  const carriers = read('carriers');
+  if (!carriers?.length) return null;
+  return card('Carriers', null, table(carriers, carrier => carrier.name, {
+    'Carrier': carrier => carrier.name, 'Hub': carrier => carrier.hub, 'Sites#': carrier => carrier.sites,
+    'Rate#': carrier => carrier.rate && `${size(carrier.rate)}/s`, 'Used': carrier => carrier.budget && used({used: 0, ...carrier, bearer: carrier.name}),
+  }));
 }

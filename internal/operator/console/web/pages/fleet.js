@@ -10,7 +10,7 @@ import {freezesCard} from '../freezes.js';
 import {levelsCard} from '../levels.js';
 import {deploys, follow, hasRole, isLarge, mostClusters, read, readIfAny, search} from '../live.js';
 import {age, appLink, button, card, clusterLink, desiredBadge, empty, filter, fold, heading, landing, lastSeen, logbookLink, meter, muted, pageQuery, pages, showChoice, sightingOf, table, tallyBadges, warning, when} from '../parts.js';
-import {linksCard} from '../links.js';
+import {carriersCard, linksCard} from '../links.js';
 import {buildersCard} from '../builders.js';
 import {replicasCard} from '../replicas.js';
 import {requestsCard} from '../requests.js';
@@ -46,6 +46,7 @@ export function fleetPage(query) {
         'Last report': relay => [relay.asOf ? relative(relay.asOf) : muted('no report yet'), relay.silent && [' ', warning('silent')]], 'Version': relay => relay.version,
       }))),
     freezesCard(),
+    carriersCard(),
     linksCard(),
     levelsCard(),
     signersCard(),
