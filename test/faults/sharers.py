@@ -1,5 +1,5 @@
 """Releases whose patches are worth sharing out, and faults aimed at the builder or machine that works on one just then."""
-import contextlib, itertools, os, random, re, signal, time
+import contextlib, itertools, os, random, re, signal, subprocess, time
 
 import faults
 from clients import deploy
@@ -36,6 +36,13 @@ def misread(f, pid, kind):
     signal_all([pid], signal.SIGCONT)
 
 
+def garble(f, pid):
+    """Changes the first bytes of a decoder's answer. One that misreads mostly notices that itself, and gives none."""
+    said = subprocess.run(['strace', '-f', '-qq', '-p', str(pid), '-e', 'trace=write', '-e', 'signal=none', '-e', 'inject=write:poke_enter=@arg2=2323'], capture_output=True).stderr
+    if re.search(rb'write\(1,.*INJECTED', said):
+        f.log('felt', kind='wrong-answer')
+
+
 def stat_of(pid):
     """A process's parent, processor ticks and niceness."""
     fields = proc(pid, 'stat').rpartition(b')')[2].split()
@@ -68,7 +75,7 @@ def builder_faults(f):
 def decoders(f, barred):
     """Notes each decoder that has been given a part. It hands some to a fault."""
     r, seen = random.Random(f'{f.seed} decoders'), set()
-    kinds = faults.deck(f, r, 'decoders', ['wrong', 'wrong', 'killed', 'stuck', 'kill', 'freeze', 'spared', 'spared'])
+    kinds = faults.deck(f, r, 'decoders', ['wrong', 'garbled', 'garbled', 'garbled', 'killed', 'stuck', 'kill', 'freeze', 'spared'])
     while not f.stop.wait(.05):
         for pid in (pid for pid in every_pid() if pid not in seen and proc(pid, 'cmdline').startswith(b'lodestar-decoder')):
             parent, ticks, niceness = stat_of(pid)
@@ -79,6 +86,8 @@ def decoders(f, barred):
             f.log('decoder', target=node.target, barred=barred.get(node.target), niceness=niceness, worked=ticks >= 10)
             if (kind := next(kinds)) == 'wrong':
                 misread(f, pid, 'wrong-decoder')
+            elif kind == 'garbled':
+                f.spawn(garble, f, pid)
             elif kind in ('killed', 'stuck'):
                 signal_all([pid], signal.SIGKILL if kind == 'killed' else signal.SIGSTOP)
             elif kind != 'spared':
