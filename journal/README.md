@@ -203,6 +203,7 @@ To learn the design, begin with [custody](custody-by-state.md), [scheduling](sch
 - [The promises that are checked](promises.md)
 - [Which known issues are limits](impossible-rows.md)
 - [Runs of the independent check](fault-runs.md)
+- [Checking shared work, known layers, overload and slow disks](checking-shared-work.md)
 - [Making the fault run see more](seeing-more.md)
 - [A second reading of changed tests](second-reading.md)
 - [Tests that were replaced since 3.0](tests-replaced-since-3.0.md)
