@@ -55,7 +55,7 @@ func (in *Intake) lacksPieces(applying message.Patch) bool {
 	if in.arriving == nil {
 		return false
 	}
-	_, complete := in.node.Received(applying.ID)
+	_, complete := in.received(applying)
 	return !complete
 }
 

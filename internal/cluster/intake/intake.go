@@ -7,6 +7,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"lodestar/internal/content/depot"
@@ -63,7 +64,23 @@ type use struct {
 	target digest.Short
 }
 
-func useOf(patch message.Patch) use { return use{patch.ID, patch.Target} }
+// useOf goes by a patch's first part, so that it stays the same as more are made.
+func useOf(patch message.Patch) use {
+	if len(patch.Parts) > 0 {
+		return use{patch.Parts[0].ID, patch.Target}
+	}
+	return use{patch.ID, patch.Target}
+}
+
+// received is how many bytes of a patch are here, and whether it is whole.
+func (in *Intake) received(patch message.Patch) (bytes int64, whole bool) {
+	whole = !patch.More
+	for _, part := range patch.Carried() {
+		some, all := in.node.Received(part.ID)
+		bytes, whole = bytes+some, whole && all
+	}
+	return bytes, whole
+}
 
 type rest struct {
 	until    time.Duration
@@ -110,12 +127,15 @@ func (in *Intake) Needed() []digest.Sum {
 }
 
 // Progress is how many bytes of an app's patches, up to one for a release, have arrived,
-// of how many. Both are zero if that release is not being sent.
+// of how many. Both are zero if that release is not being sent, or its patch is still being made.
 func (in *Intake) Progress(app string, release digest.Sum) (arrived, total int64) {
-	for _, patch := range leadingTo(in.node.Shipment(), app, release) {
+	for _, patch := range leadingTo(in.survey().shipment, app, release) {
+		if patch.More {
+			return 0, 0
+		}
 		bytes := patch.Size
 		if in.survey().waiting[useOf(patch)] {
-			bytes, _ = in.node.Received(patch.ID)
+			bytes, _ = in.received(patch)
 		}
 		arrived, total = arrived+bytes, total+patch.Size
 	}
@@ -145,23 +165,25 @@ func releasesOf(shipment message.Shipment, app string) (releases []digest.Short)
 
 // survey compares the shipment with the releases that are here.
 type survey struct {
+	// shipment has each patch's parts joined.
+	shipment   message.Shipment
 	held, keep map[digest.Short]bool
 	// waiting patches still have work to do. A step whose target was built and
 	// then collected has none, if the goals beyond it are here.
 	waiting map[use]bool
-	// unbuilt are their ids.
+	// unbuilt are the ids of their parts.
 	unbuilt map[digest.Sum]bool
 }
 
 func (in *Intake) survey() *survey {
 	if in.surveyed == nil {
-		in.surveyed = surveyOf(in.node.Shipment(), in.store.Releases())
+		in.surveyed = surveyOf(in.node.Shipment().Joined(), in.store.Releases())
 	}
 	return in.surveyed
 }
 
 func surveyOf(shipment message.Shipment, releases []digest.Sum) *survey {
-	s := &survey{held: map[digest.Short]bool{}, keep: map[digest.Short]bool{}, waiting: map[use]bool{}, unbuilt: map[digest.Sum]bool{}}
+	s := &survey{shipment: shipment, held: map[digest.Short]bool{}, keep: map[digest.Short]bool{}, waiting: map[use]bool{}, unbuilt: map[digest.Sum]bool{}}
 	for _, release := range releases {
 		s.held[release.Short()] = true
 	}
@@ -172,7 +194,10 @@ func surveyOf(shipment message.Shipment, releases []digest.Sum) *survey {
 				wanted[patch.Target], s.keep[patch.Target] = true, true
 			}
 			if wanted[patch.Target] && !s.held[patch.Target] {
-				s.waiting[useOf(patch)], s.unbuilt[patch.ID] = true, true
+				s.waiting[useOf(patch)] = true
+				for _, part := range patch.Carried() {
+					s.unbuilt[part.ID] = true
+				}
 			}
 			for _, base := range patch.Bases {
 				based[base] = true
@@ -195,7 +220,7 @@ func (in *Intake) step() {
 		if _, busy := in.applying[useOf(t.Patch)]; busy {
 			continue // Two apps have the same change.
 		}
-		switch arrived, complete := in.node.Received(t.ID); {
+		switch arrived, complete := in.received(t.Patch); {
 		case complete && in.hasRoom(t):
 			in.dropSpare()
 			in.apply(t, in.store.Apply, in.judge)
@@ -219,12 +244,14 @@ func (in *Intake) step() {
 // tasks lists, in turn, the patches that are ready and not yet begun. It brings those that are up to date.
 func (in *Intake) tasks() (tasks []task) {
 	s, share, now := in.survey(), in.Share(), in.loop.Elapsed()
-	for _, job := range in.node.Shipment().Jobs {
+	for _, job := range s.shipment.Jobs {
 		for _, patch := range job.Patches {
 			id := useOf(patch)
 			begun, busy := in.applying[id]
 			if !busy {
-				in.node.SetBuilt(patch.ID, !s.unbuilt[patch.ID])
+				for _, part := range patch.Carried() {
+					in.node.SetBuilt(part.ID, !s.unbuilt[part.ID])
+				}
 			}
 			if !s.waiting[id] {
 				continue
@@ -234,12 +261,13 @@ func (in *Intake) tasks() (tasks []task) {
 				hurrier.Hurry(patch.Target)
 			}
 			since, whole := in.whole[id]
-			if _, complete := in.node.Received(patch.ID); complete && !whole {
+			if _, complete := in.received(patch); complete && !whole {
 				in.whole[id] = now
 			}
 			t.spare = t.distance > 0 && !t.urgent() && (!whole || now-since < claimAfter)
 			if busy {
-				begun.spare = begun.spare && t.spare
+				begun.spare, begun.Patch = begun.spare && t.spare, patch
+				begun.latest.Store(&patch)
 				in.applying[id] = begun
 			} else if in.ready(patch, s.held) {
 				tasks = append(tasks, t)
@@ -275,13 +303,18 @@ func (in *Intake) ready(patch message.Patch, held map[digest.Short]bool) bool {
 }
 
 func (in *Intake) apply(t task, how func(message.Patch, depot.PieceReader, func(error)), then func(message.Patch, error)) {
-	patch := t.Patch
+	patch, read := t.Patch, in.node.Reader(t.Patch)
+	t.latest = new(atomic.Pointer[message.Patch])
+	t.latest.Store(&patch)
+	if len(patch.Parts) > 0 {
+		read = depot.ReadParts(func() message.Patch { return *t.latest.Load() }, func(part message.Patch) depot.PieceReader { return in.node.Reader(part) })
+	}
 	in.applying[useOf(patch)] = t
 	// Each controller applies what is urgent, and any patch when it has nothing else to do. Only one borrows for it.
 	if borrower, ok := in.store.(depot.Borrower); ok && in.Terms != nil && !t.spare && (t.distance == 0 || !t.urgent()) {
-		borrower.Borrow(in.Terms(t.app, releasesOf(in.node.Shipment(), t.app), patch))
+		borrower.Borrow(in.Terms(t.app, releasesOf(in.survey().shipment, t.app), patch))
 	}
-	how(patch, in.node.Reader(patch), func(err error) {
+	how(patch, read, func(err error) {
 		delete(in.applying, useOf(patch))
 		in.surveyed = nil
 		in.alarm.Within(0)
@@ -305,8 +338,10 @@ func (in *Intake) judge(patch message.Patch, err error) {
 	resting.failures++
 	if err != nil {
 		in.loop.Log().Warn("a patch did not apply", "patch", patch.ID.Short(), "error", err)
-		in.node.Recheck(patch.ID)
-		if _, whole := in.node.Received(patch.ID); whole && resting.hopeless(err) {
+		for _, part := range patch.Carried() {
+			in.node.Recheck(part.ID)
+		}
+		if _, whole := in.received(patch); whole && resting.hopeless(err) {
 			resting.rejected = true
 			in.node.Reject(patch.ID)
 		}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"hash/crc32"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"lodestar/internal/protocol/message"
@@ -37,6 +38,8 @@ type task struct {
 	distance int
 	// spare work gives way to any other.
 	spare bool
+	// latest, once it has begun, is Patch for the reader of its parts, which runs off the loop.
+	latest *atomic.Pointer[message.Patch]
 }
 
 func (t task) urgent() bool { return t.priority == message.Urgent }

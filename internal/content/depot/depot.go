@@ -76,6 +76,9 @@ type Order struct {
 	Checker string
 	// Made, unless it is nil, is called on the loop once Builder has no more to do. The check may go on.
 	Made func()
+	// Begun, unless it is nil, has a large patch cut into parts, for which the order needs a KeyFor. It is
+	// called on the loop with the patch so far, as parts are checked and stored. The last comes only with Built.
+	Begun func(message.Patch)
 }
 
 // Mark tells an order's releases from those of others.
@@ -321,6 +324,7 @@ type Hurrier interface {
 // Overlapper is a Cluster that can begin on a patch before its last piece is here.
 type Overlapper interface {
 	// ApplyArriving is Apply with a reader that may have a piece only later. It fails if one is long in coming.
+	// A patch with More ends at its first empty piece.
 	ApplyArriving(patch message.Patch, read PieceReader, done func(error))
 }
 

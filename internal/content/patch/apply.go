@@ -37,6 +37,9 @@ type ApplyOptions struct {
 	Await func(size int) error
 	// Delegate, if set, may have other computers decode. A failure may then be theirs.
 	Delegate Delegate
+	// Decoded, if set, is told from time to time how long a start of the patch has gone to the sink, whole. It
+	// stops at the first unit that has parts of an archive, since those are only seen to be right at the end.
+	Decoded func(bytes int64)
 }
 
 // Apply reads a patch and returns its target. held must include every release
@@ -50,14 +53,15 @@ func Apply(ctx context.Context, patch io.Reader, held []*release.Manifest, sourc
 }
 
 func applyPatch(ctx context.Context, patch io.Reader, held []*release.Manifest, source release.Source, sink release.Sink, o ApplyOptions) (*release.Manifest, error) {
-	r := bufio.NewReader(patch)
+	progress := &progress{patch: patch, tell: o.Decoded}
+	r := bufio.NewReader(progress)
 	header, err := ReadHeader(r)
 	if err != nil {
 		return nil, err
 	}
 	limit := min(cmp.Or(o.MaxSize, release.MaxSize), release.MaxSize)
 	a := &applier{forest: forest{ctx: ctx, version: header.Version, roots: []*node{nil}, source: yielding{ctx, source}, tempDir: o.TempDir}, sink: sink, await: o.Await, limit: limit}
-	a.delegated, a.bases = o.Delegate, header.Bases
+	a.delegated, a.bases, a.progress = o.Delegate, header.Bases, progress
 	a.failure = new(atomic.Pointer[error])
 	a.memory = cmp.Or(o.Memory, NewBudget(ApplyMemory))
 	var first *release.Manifest
@@ -105,9 +109,10 @@ func applyPatch(ctx context.Context, patch io.Reader, held []*release.Manifest, 
 
 type applier struct {
 	forest
-	sink   release.Sink
-	memory *Budget
-	await  func(size int) error
+	sink     release.Sink
+	memory   *Budget
+	await    func(size int) error
+	progress *progress
 	// delegated is nil if all is decoded here. bases are the ids of the roots after the first.
 	delegated Delegate
 	bases     []digest.Short
@@ -234,6 +239,7 @@ func (a *applier) decodeUnits(r *bufio.Reader, units [][]freshRun) error {
 			work, err = a.readUnit(ctx, r, u, head, length)
 		}
 		if err == nil {
+			work = a.progress.track(work, runs, r.Buffered())
 			group.Go(func() error {
 				defer turns.Release(1)
 				return work()

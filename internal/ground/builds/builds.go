@@ -74,6 +74,8 @@ type Task struct {
 	Ahead int64
 	// Record puts the patch in the catalogue. It is stored on this replica by then.
 	Record func(built depot.Built, done func(error))
+	// RecordBegun does the same with its first parts, or with none withdraws them. It is nil if the patch may not be cut.
+	RecordBegun func(soFar message.Patch)
 }
 
 // Build is a task that waits, runs, or has failed.
@@ -210,7 +212,7 @@ func (q *Queue[W]) Want(waiter W, t Task, priority message.Priority) *Build[W] {
 	}
 	// A patch that was ordered to be sent ahead, or to save bytes, must not keep its low class once a deploy needs it.
 	if b.Optional && !t.Optional || b.Better && !t.Better {
-		b.Optional, b.Better, b.Ahead, b.Record = t.Optional, t.Better, t.Ahead, t.Record
+		b.Optional, b.Better, b.Ahead, b.Record, b.RecordBegun = t.Optional, t.Better, t.Ahead, t.Record, t.RecordBegun
 		for _, a := range b.attempts {
 			a.review.Within(0)
 		}

@@ -53,6 +53,8 @@ type attempt[W comparable] struct {
 	booked bookings
 	// made is set once only its check is left, and checked once only its copy to the leader is.
 	made, checked bool
+	// copying is set while its first parts are on their way to the leader.
+	copying bool
 }
 
 // charge adds the attempt's load to its computers, or with a sign of -1 takes it off.
@@ -186,12 +188,15 @@ func (q *Queue[W]) start(b *Build[W], chosen choice, team crew) {
 	a.review.Within(q.reviewGap(a.takes))
 	b.attempts, q.attempts[a.id], q.board.stale = append(b.attempts, a), a, true
 	a.charge(1)
+	if b.RecordBegun != nil && !a.inParts() && len(b.attempts) == 1 {
+		b.RecordBegun(message.Patch{})
+	}
 	if maker != q.replicas[q.Index] && len(b.attempts) == 1 {
 		q.watch(a, lateFactor*a.takes+loop.Wall(q.Loop, lateSlack))
 	}
 	q.Loop.Log().Debug("building", "release", a.order.Target.Short(), "effort", a.order.Effort, "computer", maker.name(), "class", b.class(),
 		"waiters", len(b.waiters), "waited", q.Loop.Elapsed()-b.ordered, "takes", a.takes, "bytes", chosen.Bytes, "best", b.best.Bytes)
-	q.send(lan.Replica(a.replica.replica), note{Assign: assignmentOf(a.id, a.order)})
+	q.send(lan.Replica(a.replica.replica), note{Assign: assignmentOf(a.id, a.order, a.inParts())})
 }
 
 // watch queues a build again while its only attempt runs on, since a slow computer never fails.
@@ -250,7 +255,7 @@ func (q *Queue[W]) hear(a *attempt[W], built depot.Built, err error) {
 		return
 	}
 	a.checked = true
-	q.Depot.FetchPatch(built.ID, func(err error) {
+	fetchAll(q.Depot, built.Carried(), func(err error) {
 		q.Group.NoteStored(err)
 		if q.attempts[a.id] == a {
 			q.conclude(a, built, err)

@@ -26,6 +26,8 @@ type note struct {
 	Board  *Board          `cbor:"6,keyasint,omitempty"`
 	// Made says that an assignment's builder is free.
 	Made uint64 `cbor:"330,keyasint,omitempty"`
+	// Begun has an assignment's patch so far.
+	Begun *result `cbor:"580,keyasint,omitempty"`
 }
 
 // assignment is a depot.Order as it travels.
@@ -44,10 +46,12 @@ type assignment struct {
 	Builder   string         `cbor:"12,keyasint,omitempty"`
 	// A replica that does not know Checker checks the patch itself.
 	Checker string `cbor:"13,keyasint,omitempty"`
+	// One that does not know InParts makes the patch whole.
+	InParts bool `cbor:"580,keyasint,omitempty"`
 }
 
-func assignmentOf(id uint64, o depot.Order) *assignment {
-	return &assignment{id, o.Target, o.Base, o.Others, o.Related, o.Repair, o.Plain, o.Format, o.KeyFor != nil, o.Effort, o.Urgent, o.Builder, o.Checker}
+func assignmentOf(id uint64, o depot.Order, inParts bool) *assignment {
+	return &assignment{id, o.Target, o.Base, o.Others, o.Related, o.Repair, o.Plain, o.Format, o.KeyFor != nil, o.Effort, o.Urgent, o.Builder, o.Checker, inParts}
 }
 
 func (a *assignment) order(keyFor func(digest.Sum) message.PatchKey) depot.Order {
@@ -72,6 +76,8 @@ type result struct {
 	Error        string `cbor:"6,keyasint,omitempty"`
 	OfBuilder    bool   `cbor:"7,keyasint,omitempty"`
 	CheckerFault string `cbor:"8,keyasint,omitempty"`
+	// Parts are the patch's, which its own encoding leaves out too.
+	Parts []message.PatchPart `cbor:"580,keyasint,omitempty"`
 }
 
 // remoteError is a result's.
@@ -85,7 +91,7 @@ func (r *result) outcome() (depot.Built, error) {
 		return depot.Built{}, remoteError{r}
 	}
 	built := depot.Built{Patch: r.Patch, Hurried: r.Hurried, Largest: r.Largest, CheckerFault: r.CheckerFault}
-	built.Key = r.Key
+	built.Key, built.Parts = r.Key, r.Parts
 	return built, nil
 }
 
@@ -125,6 +131,12 @@ func (q *Queue[W]) receive(from lan.Peer, n note) {
 		if a := q.attempts[n.Made]; a != nil && a.replica == q.replicas[from.Index] {
 			q.freeMaker(a)
 		}
+	case n.Begun != nil:
+		if a := q.attempts[n.Begun.ID]; a != nil && a.replica == q.replicas[from.Index] {
+			soFar := n.Begun.Patch
+			soFar.Parts, soFar.More = n.Begun.Parts, true
+			hearBegun(q, a, soFar)
+		}
 	case n.Result != nil:
 		if a := q.attempts[n.Result.ID]; a != nil && a.replica == q.replicas[from.Index] {
 			built, err := n.Result.outcome()
@@ -145,12 +157,19 @@ func (q *Queue[W]) run(leader lan.Peer, a *assignment) {
 			q.send(leader, note{Made: a.ID})
 		}
 	}
+	if a.InParts {
+		order.Begun = func(soFar message.Patch) {
+			if q.hand[key] == job {
+				q.send(leader, note{Begun: &result{ID: a.ID, Patch: soFar, Parts: soFar.Parts}})
+			}
+		}
+	}
 	job.Job = q.Depot.Build(order, func(built depot.Built, err error) {
 		if q.hand[key] != job {
 			return
 		}
 		delete(q.hand, key)
-		r := &result{ID: a.ID, Patch: built.Patch, Key: built.Key, Hurried: built.Hurried, Largest: built.Largest, CheckerFault: built.CheckerFault, OfBuilder: errors.Is(err, depot.ErrBuilder)}
+		r := &result{ID: a.ID, Patch: built.Patch, Key: built.Key, Parts: built.Parts, Hurried: built.Hurried, Largest: built.Largest, CheckerFault: built.CheckerFault, OfBuilder: errors.Is(err, depot.ErrBuilder)}
 		if err != nil {
 			r.Error = fmt.Sprint(err)
 		}

@@ -96,10 +96,13 @@ func (p *Planner) Quote(guesses []custody.Guess) (forecasts []Forecast) {
 	unbuilt := make([]int64, len(guesses))
 	for i, guess := range guesses {
 		unbuilt[i] = p.unbuiltBefore(guess)
-		guesses[i].Bytes += unbuilt[i]
+		guesses[i].Bytes += unbuilt[i] - min(opened(p, guess).Size, guess.Bytes)
 	}
 	for i, outlook := range p.node.Quote(guesses) {
 		outlook.Earlier += unbuilt[i]
+		if soFar := opened(p, guesses[i]); soFar.More {
+			outlook.Earlier = max(outlook.Earlier-p.lookUp(guesses[i].Cluster, soFar).Lacking, 0)
+		}
 		forecast := forecastOf(outlook, true)
 		forecast.Ahead = ahead[i]
 		if more[i] > 0 {

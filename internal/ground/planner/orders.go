@@ -51,18 +51,33 @@ func (p *Planner) hopeless(key string) bool { return p.builds.Hopeless(key) }
 
 func (p *Planner) forQueue(t task) builds.Task {
 	key, order := t.key(), t.order
-	return builds.Task{Key: key, Order: order, Work: t.work, Better: t.better || t.unasked, Optional: t.merged || t.better || t.unasked, Ahead: t.room, Record: func(built depot.Built, done func(error)) {
+	record := func(built depot.Built, done func(error)) {
 		e := &edge{
-			Key: key, Patch: built.Patch, PatchKey: built.Key, Born: t.born.UnixMilli(), Repair: len(order.Repair) > 0,
+			Key: key, Patch: built.Patch, PatchKey: built.Key, Parts: built.Parts, More: built.More, Born: t.born.UnixMilli(), Repair: len(order.Repair) > 0,
 			Merged: t.merged, Plain: order.Plain, Format: formatOf(order), Hurried: built.Hurried, Largest: built.Largest,
 		}
 		// A patch of a rewrite may have had no use for its base.
 		if !order.Base.IsZero() && slices.Contains(built.Bases, order.Base.Short()) {
 			e.From = order.Base.Short()
 		}
-		p.node.Restore(built.ID)
-		p.propose(command{Add: e}, done)
-	}}
+		for _, part := range built.Carried() {
+			p.node.Restore(part.ID)
+		}
+		if !e.More || !p.begun[key].has(built.Patch) {
+			p.propose(command{Add: e}, done)
+		}
+	}
+	queued := builds.Task{Key: key, Order: order, Work: t.work, Better: t.better || t.unasked, Optional: t.merged || t.better || t.unasked, Ahead: t.room, Record: record}
+	if joinsParts(order) {
+		queued.RecordBegun = func(soFar message.Patch) {
+			if soFar.More {
+				record(depot.Built{Patch: soFar}, nil)
+			} else if p.begun[key] != nil {
+				p.propose(command{Forget: []string{key}}, nil)
+			}
+		}
+	}
+	return queued
 }
 
 // SetBuilders gives the addresses of the fleet's builders.

@@ -198,7 +198,7 @@ func (s *scout) orderOf(l lead, base digest.Sum) depot.Order {
 
 // serves reports whether some patches from the catalogue are worth beginning to send ahead.
 func (s *scout) serves(steps []*edge, installs bool) bool {
-	readable := slices.ContainsFunc(steps, func(e *edge) bool { return e.Patch.Key.IsZero() })
+	readable := slices.ContainsFunc(steps, func(e *edge) bool { return !e.Patch.Encrypted() })
 	return len(steps) > 0 && len(steps) <= mostAhead && !readable && (steps[0].From != 0 || installs) && s.costOf(steps) < message.MaxPatchSize
 }
 

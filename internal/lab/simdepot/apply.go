@@ -39,6 +39,9 @@ func (d *Depot) apply(named message.Patch, read depot.PieceReader, parts int, do
 		return
 	}
 	p := d.built(named.ID)
+	if p != nil && p.whole != nil {
+		p = p.whole
+	}
 	if p == nil || p.Target != named.Target {
 		d.process.Post(func() { done(depot.ErrBadPatch) })
 		return

@@ -45,10 +45,13 @@ func (d *Depot) Build(order depot.Order, done func(depot.Built, error)) depot.Jo
 		order.Others = slices.DeleteFunc(slices.Clone(order.Others), func(id digest.Sum) bool { return id == order.Target || !d.Has(id) })
 		p := d.patch(order)
 		work := d.charged(p.target, order, p.novel)
-		if order.Builder == "" {
-			j.work(d.making(), work.Make, func() { j.check(p, work.Apply, true) })
-		} else {
+		switch {
+		case order.Builder != "":
 			j.delegate(d.site.builders[order.Builder], p, work)
+		case len(p.parts) > 0:
+			j.checkParts(p, p.unmade(), work.Make, j.checking(work.Apply))
+		default:
+			j.work(d.making(), work.Make, func() { j.check(p, work.Apply, true) })
 		}
 	})
 	return j
@@ -89,6 +92,19 @@ func (j *job) checking(work cost.Task) cost.Task {
 }
 
 func (j *job) store(p *patch) {
+	if len(p.parts) > 0 {
+		j.checkParts(p, p.unmade(), cost.Task{}, cost.Task{})
+	} else {
+		j.keep(p, func() { j.succeed(p) })
+	}
+}
+
+func (j *job) succeed(p *patch) {
+	j.end(depot.Built{Patch: p.Patch, Hurried: p.hurried, CheckerFault: j.fault}, nil)
+}
+
+// keep stores a patch or a part, or else ends the job.
+func (j *job) keep(p *patch, then func()) {
 	if j.ended {
 		return
 	}
@@ -96,7 +112,13 @@ func (j *job) store(p *patch) {
 		p.built = j.process.Host().World().Now()
 	}
 	j.process.After(patchGrace, j.patches.use(p.ID))
-	j.patches.put(p.ID, func(err error) { j.end(depot.Built{Patch: p.Patch, Hurried: p.hurried, CheckerFault: j.fault}, err) })
+	j.patches.put(p.ID, func(err error) {
+		if err != nil {
+			j.end(depot.Built{}, err)
+		} else if !j.ended {
+			then()
+		}
+	})
 }
 
 // checkOn has a second builder check a patch. A wrong one passes none.

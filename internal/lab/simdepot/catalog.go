@@ -188,6 +188,9 @@ type patch struct {
 	seed    digest.Sum
 	tree    *message.PieceTree
 	built   time.Duration
+	// A patch that is cut has parts, each of which knows the whole. Only the parts are stored and sent.
+	parts []*patch
+	whole *patch
 }
 
 // built is nil for a patch that never was.
@@ -244,10 +247,18 @@ func (c *Catalog) patch(order depot.Order) *patch {
 		p.hurried, content, recipe = true, charged.Bytes, fmt.Sprint(recipe, order.Effort, charged.Bytes)
 	}
 	p.Size, p.seed = patchHeader+int64(float64(content)*(1+patchOverhead)), digest.Of([]byte(recipe))
+	if order.Begun != nil && p.Size > depot.PartAfter(0) {
+		return c.cut(p, order, recipe)
+	}
 	if order.KeyFor != nil {
 		p.Key = order.KeyFor(p.seed)
-		recipe += fmt.Sprint(p.Key)
 	}
+	return c.name(p, recipe)
+}
+
+// name gives a patch its id, unless the like is known.
+func (c *Catalog) name(p *patch, recipe string) *patch {
+	recipe += fmt.Sprint(p.Key)
 	if known := c.recipes[recipe]; known != nil {
 		return known
 	}
@@ -265,6 +276,12 @@ func (c *Catalog) patch(order depot.Order) *patch {
 
 // data is one piece in the clear.
 func (p *patch) data(index int) []byte {
+	for _, part := range p.parts {
+		if index < message.PieceCount(part.Size) {
+			return part.data(index)
+		}
+		index -= message.PieceCount(part.Size)
+	}
 	data := binary.BigEndian.AppendUint32(make([]byte, 0, 12), uint32(index))
 	data = append(data, p.seed[:8]...)
 	return data[:min(len(data), message.PieceLen(p.Size, index))]

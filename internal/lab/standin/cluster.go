@@ -127,7 +127,7 @@ func (c *cluster) applyPatches() (named []digest.Short) {
 	for _, job := range c.node.Shipment().Jobs {
 		for _, p := range job.Patches {
 			_, whole := c.node.Received(p.ID)
-			if whole && !slices.ContainsFunc(p.Bases, func(base digest.Short) bool { return !c.held[base] }) && !c.held[p.Target] {
+			if whole && !p.More && !slices.ContainsFunc(p.Bases, func(base digest.Short) bool { return !c.held[base] }) && !c.held[p.Target] {
 				c.held[p.Target], c.news = true, true
 			}
 			c.node.SetBuilt(p.ID, c.held[p.Target])

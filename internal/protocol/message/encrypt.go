@@ -105,7 +105,7 @@ func (s Shipment) split(cipher Cipher) (public, private []byte) {
 			own.Patches = append(own.Patches, privatePatch{Target: patch.Target, Bases: patch.Bases, Key: patch.Key})
 			// No release is 0. So a controller that is too old to decrypt waits for
 			// this base, and does not try the ciphertext and report it as bad.
-			job.Patches[k] = Patch{ID: patch.ID, Size: patch.Size, Bases: []digest.Short{0}}
+			job.Patches[k] = Patch{ID: patch.ID, Size: patch.Size, Bases: []digest.Short{0}, More: patch.More}
 		}
 		hidden = append(hidden, own)
 	}

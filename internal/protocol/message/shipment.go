@@ -66,6 +66,10 @@ type Patch struct {
 	Bases []digest.Short
 	// Key is kept out of the array, which older relays would refuse if it grew.
 	Key PatchKey `cbor:"-"`
+	// Parts are those of a patch that is cut: see Carried. Its ID is then the last one's, and it has no Key.
+	Parts []PatchPart `cbor:"-"`
+	// More is set if the patch goes on in a further part, which may not be made yet.
+	More bool `cbor:"-"`
 }
 
 type shipmentFields Shipment // without its methods
@@ -73,6 +77,7 @@ type shipmentFields Shipment // without its methods
 type wireShipment struct {
 	shipmentFields
 	Keys map[digest.Short]PatchKey `cbor:"21,keyasint,omitempty"`
+	More []digest.Short            `cbor:"580,keyasint,omitempty"`
 }
 
 func (s Shipment) keys() map[digest.Short]PatchKey {
@@ -89,16 +94,20 @@ func (s Shipment) keys() map[digest.Short]PatchKey {
 
 // MarshalCBOR includes the patches' keys. Sign takes them out before it leaves the site.
 func (s Shipment) MarshalCBOR() ([]byte, error) {
-	return wire.Encode(wireShipment{shipmentFields(s), s.keys()}), nil
+	return wire.Encode(wireShipment{shipmentFields(s), s.keys(), s.continued()}), nil
 }
 
 // UnmarshalCBOR reads what MarshalCBOR wrote.
 func (s *Shipment) UnmarshalCBOR(data []byte) error {
 	read, err := wire.Decode[wireShipment](data)
 	*s = Shipment(read.shipmentFields)
+	more := make(map[digest.Short]bool, len(read.More))
+	for _, id := range read.More {
+		more[id] = true
+	}
 	for _, job := range s.Jobs {
 		for k, patch := range job.Patches {
-			job.Patches[k].Key = read.Keys[patch.ID.Short()]
+			job.Patches[k].Key, job.Patches[k].More = read.Keys[patch.ID.Short()], more[patch.ID.Short()]
 		}
 	}
 	return err

@@ -49,7 +49,7 @@ func (d *Depot) apply(patch message.Patch, read depot.PieceReader, patience time
 		ctx, end := d.work(ctx, patch.Target)
 		defer end()
 		var m *release.Manifest
-		pieces := &pieceStream{ctx: ctx, read: read.Decrypted(patch.Key), patience: patience, count: message.PieceCount(patch.Size), arrived: began, loan: loan}
+		pieces := &pieceStream{ctx: ctx, read: read.Decrypted(patch.Key), patience: patience, count: piecesOf(patch), arrived: began, loan: loan}
 		m, err = d.unpack(ctx, patch, bases, pieces, under.through(d.store))
 		for loan != nil && errors.Is(err, depot.ErrBadPatch) && loan.Again() {
 			d.garbage.Store(true)
@@ -66,7 +66,7 @@ func (d *Depot) apply(patch message.Patch, read depot.PieceReader, patience time
 		var supplied suppliedError
 		switch {
 		case err == nil:
-			d.config.Loop.Log().Info("applied a patch", "release", patch.Target, "bytes", patch.Size, "took", since(pieces.arrived), "ahead", pieces.arrived.Sub(began).Round(time.Millisecond), "lent", lent)
+			d.config.Loop.Log().Info("applied a patch", "release", patch.Target, "bytes", max(patch.Size, pieces.size), "took", since(pieces.arrived), "ahead", pieces.arrived.Sub(began).Round(time.Millisecond), "lent", lent)
 		case m == nil && errors.As(context.Cause(ctx), &supplied):
 			target, err = supplied.release, nil
 			d.config.Loop.Log().Info("gave up a patch, since its release has come another way", "release", patch.Target, "after", since(began))

@@ -22,6 +22,14 @@ const (
 	piecePatience = time.Minute
 )
 
+// piecesOf is as many as a patch can have.
+func piecesOf(patch message.Patch) int {
+	if patch.More {
+		return message.PieceCount(message.MaxPatchSize)
+	}
+	return message.PieceCount(patch.Size)
+}
+
 // pieceStream reads a patch from its pieces.
 type pieceStream struct {
 	ctx  context.Context
@@ -30,6 +38,8 @@ type pieceStream struct {
 	patience    time.Duration
 	next, count int
 	rest        []byte
+	// size counts the bytes before next.
+	size int64
 	// seen is the first piece that await has not found.
 	seen int
 	lost atomic.Bool
@@ -40,7 +50,7 @@ type pieceStream struct {
 }
 
 func (p *pieceStream) rewind() {
-	p.next, p.rest = 0, nil
+	p.next, p.rest, p.size = 0, nil, 0
 	p.lost.Store(false)
 	if p.loan != nil {
 		p.loan.Begin()
@@ -55,8 +65,10 @@ func (p *pieceStream) Read(buf []byte) (int, error) {
 		data, err := p.piece(p.next)
 		if err != nil {
 			return 0, err
+		} else if len(data) == 0 {
+			return 0, io.EOF
 		}
-		p.rest, p.next = data, p.next+1
+		p.rest, p.next, p.size = data, p.next+1, p.size+int64(len(data))
 	}
 	n := copy(buf, p.rest)
 	p.rest = p.rest[n:]

@@ -45,7 +45,7 @@ func (g *Ground) Build(order depot.Order, done func(depot.Built, error)) depot.J
 			return err
 		})
 		if err == nil {
-			g.config.Loop.Log().Info("built a patch", "release", built.Target, "bases", built.Bases, "effort", order.Effort, "builder", order.Builder, "checker", order.Checker, "bytes", built.Size, "took", since(began))
+			g.config.Loop.Log().Info("built a patch", "release", built.Target, "bases", built.Bases, "effort", order.Effort, "builder", order.Builder, "checker", order.Checker, "bytes", built.Size, "parts", len(built.Carried()), "took", since(began))
 		}
 	}, func() { done(built, err) })
 	return building{turn, cancel}
@@ -77,18 +77,28 @@ func (g *Ground) build(ctx context.Context, order depot.Order, needed []digest.S
 		return depot.Built{}, err
 	}
 	defer draft.Discard()
-	built := depot.Built{Patch: message.Patch{Size: draft.size, Target: job.target.ID().Short()}, Largest: costsOf(draft.largest)}
+	built := depot.Built{Patch: job.unmade(), Largest: costsOf(draft.largest)}
 	built.CheckerFault = draft.checkerFault
 	built.Hurried = order.Effort != depot.Best && slices.ContainsFunc(draft.largest, func(c patch.Cost) bool { return !c.Incompressible() })
+	if draft.cutter != nil && draft.size > depot.PartAfter(0) {
+		built.Patch, err = draft.cutter.finish()
+		return built, err
+	}
 	if order.KeyFor != nil {
 		built.Key = order.KeyFor(draft.tree().PatchID())
 		if err := draft.encrypt(built.Key); err != nil {
 			return depot.Built{}, err
 		}
 	}
-	built.ID = draft.tree().PatchID()
-	for _, base := range job.bases {
-		built.Bases = append(built.Bases, base.ID().Short())
-	}
+	built.ID, built.Size = draft.tree().PatchID(), draft.size
 	return built, g.patches.commit(draft)
+}
+
+// unmade names the job's releases, and no bytes.
+func (j job) unmade() message.Patch {
+	named := message.Patch{Target: j.target.ID().Short()}
+	for _, base := range j.bases {
+		named.Bases = append(named.Bases, base.ID().Short())
+	}
+	return named
 }

@@ -23,9 +23,13 @@ import (
 )
 
 // rehearse applies a patch as a cluster with only its bases would. A bad one would otherwise
-// be found out only there, and cost a round trip.
-func rehearse(ctx context.Context, d *Depot, written io.Reader, target *release.Manifest, bases []*release.Manifest, wanted []release.Chunk) error {
-	cluster := &rehearsal{source: d.store, has: map[release.Chunk]bool{}}
+// be found out only there, and cost a round trip. passed, unless it is nil,
+// is told how long a start of the patch has given chunks of the target, and nothing else.
+func rehearse(ctx context.Context, d *Depot, written io.Reader, target *release.Manifest, bases []*release.Manifest, wanted []release.Chunk, passed func(bytes int64)) error {
+	cluster := &rehearsal{source: d.store, has: make(map[release.Chunk]bool, len(wanted)), passed: passed}
+	for _, chunk := range wanted {
+		cluster.has[chunk] = false
+	}
 	for _, base := range bases {
 		for _, chunk := range base.Chunks() {
 			cluster.has[chunk] = true
@@ -46,13 +50,25 @@ func rehearse(ctx context.Context, d *Depot, written io.Reader, target *release.
 type rehearsal struct {
 	source release.Source
 	mu     sync.Mutex
-	has    map[release.Chunk]bool
+	// has lists the wanted chunks too, as false. strayed is set once the patch has given any other.
+	has     map[release.Chunk]bool
+	strayed bool
+	passed  func(bytes int64)
+}
+
+func (r *rehearsal) decoded(bytes int64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.passed != nil && !r.strayed {
+		r.passed(bytes)
+	}
 }
 
 func (r *rehearsal) Put(chunk release.Chunk, _ []byte) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.has[chunk] = true
+	_, expected := r.has[chunk]
+	r.has[chunk], r.strayed = true, r.strayed || !expected
 	return nil
 }
 
@@ -160,7 +176,7 @@ func (b *Builder) check(ctx context.Context, r recipe, made io.Reader) (passed d
 	all, err := b.manifests(ids)
 	read := &summing{Reader: made, hash: sha256.New()}
 	if err == nil {
-		err = rehearse(ctx, b.Depot, read, all[0], all[1:], all[0].Chunks())
+		err = rehearse(ctx, b.Depot, read, all[0], all[1:], all[0].Chunks(), nil)
 	}
 	if err != nil {
 		examineIfDamaged(b.Depot, ids, err)

@@ -181,7 +181,13 @@ func (j job) draftFrom(write func(context.Context, io.Writer) error, order depot
 	}
 	both, ctx := errgroup.WithContext(j.ctx)
 	both.Go(func() error { return written.End(write(ctx, written)) })
+	checked := newWatermark()
+	if order.Begun != nil {
+		draft.cutter = newCutter(j, order, draft)
+		both.Go(func() error { return draft.cutter.follow(checked) })
+	}
 	both.Go(func() error {
+		defer checked.end()
 		passed, fault := j.checkElsewhere(ctx, order, written)
 		if fault != nil {
 			draft.checkerFault = fault.Error()
@@ -189,7 +195,7 @@ func (j job) draftFrom(write func(context.Context, io.Writer) error, order depot
 		if passed {
 			return nil
 		}
-		return rehearse(ctx, j.Depot, written.Reader(ctx), j.target, j.bases, j.wanted)
+		return rehearse(ctx, j.Depot, written.Reader(ctx), j.target, j.bases, j.wanted, checked.raise)
 	})
 	if err := both.Wait(); err != nil {
 		draft.Discard()

@@ -38,5 +38,8 @@ func (d *Depot) decode(ctx context.Context, r io.Reader, bases []*release.Manife
 			options.Delegate = pieces.loan
 		}
 	}
+	if cluster, ok := sink.(*rehearsal); ok {
+		options.Decoded = cluster.decoded
+	}
 	return patch.Apply(ctx, in, bases, source, sink, options)
 }

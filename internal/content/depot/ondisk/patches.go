@@ -20,6 +20,7 @@ import (
 	"lodestar/internal/content/patch"
 	"lodestar/internal/platform/cores"
 	"lodestar/internal/platform/disk/files"
+	diskpace "lodestar/internal/platform/disk/pace"
 	"lodestar/internal/protocol/message"
 )
 
@@ -27,7 +28,8 @@ import (
 //
 //	bytes, the hash of each piece, len(bytes)(8)
 type patches struct {
-	dir string
+	dir   string
+	pacer *diskpace.Pacer
 	// naming keeps a patch from being deleted as it is stored again.
 	naming sync.RWMutex
 
@@ -56,7 +58,7 @@ func openPatches(dir string) (*patches, error) {
 		return nil, err
 	}
 	names, err := files.Names(dir)
-	p := &patches{dir: dir, all: map[digest.Sum]*storedPatch{}}
+	p := &patches{dir: dir, pacer: diskpace.New(), all: map[digest.Sum]*storedPatch{}}
 	for _, name := range names {
 		var id digest.Sum
 		if id.UnmarshalText([]byte(name)) == nil {
@@ -205,8 +207,11 @@ type patchDraft struct {
 	file files.Draft
 	size int64
 	// piece is of the last one, which hashes lacks. It is nil once they are whole.
-	piece  hash.Hash
-	hashes []byte
+	piece hash.Hash
+	// growing guards hashes against the cutter, which is nil unless the patch may go in parts.
+	growing sync.Mutex
+	hashes  []byte
+	cutter  *cutter
 	// largest are the files that cost the most.
 	largest []patch.Cost
 	// checkerFault is as in depot.Built.
@@ -217,6 +222,8 @@ func (p *patches) newDraft() (*patchDraft, error) {
 	file, err := files.NewDraft(p.dir)
 	return &patchDraft{file: file, piece: sha256.New()}, err
 }
+
+var errRotted = errors.New("the patch was damaged on disk after it was checked")
 
 // encrypt works in place, on all cores, and checks that it read the bytes that the key is for. Nothing more may be written.
 func (d *patchDraft) encrypt(key message.PatchKey) error {
@@ -230,7 +237,7 @@ func (d *patchDraft) encrypt(key message.PatchKey) error {
 				if _, err := d.file.ReadAt(data, at); err != nil {
 					return err
 				} else if message.PieceHash(data) != digest.Sum(sum) {
-					return errors.New("the patch was damaged on disk after it was checked")
+					return errRotted
 				}
 				key.Stream(index).XORKeyStream(data, data)
 				*(*digest.Sum)(sum) = message.PieceHash(data)
@@ -251,7 +258,9 @@ func (d *patchDraft) Write(data []byte) (int, error) {
 	}
 	for rest := data; len(rest) > 0; {
 		if d.size > 0 && d.size%message.PieceSize == 0 {
+			d.growing.Lock()
 			d.hashes = d.piece.Sum(d.hashes)
+			d.growing.Unlock()
 			d.piece.Reset()
 		}
 		n := min(len(rest), int(message.PieceSize-d.size%message.PieceSize))
@@ -273,7 +282,10 @@ func (d *patchDraft) allHashes() []byte {
 func (d *patchDraft) tree() *pieceTree { return newPieceTree(d.size, d.allHashes()) }
 
 func (p *patches) commit(draft *patchDraft) error {
-	if _, err := draft.file.Write(binary.BigEndian.AppendUint64(draft.allHashes(), uint64(draft.size))); err != nil {
+	if _, err := draft.file.WriteAt(binary.BigEndian.AppendUint64(draft.allHashes(), uint64(draft.size)), draft.size); err != nil {
+		return err
+	}
+	if err := p.pacer.Write(draft.file.File, 0, draft.size); err != nil {
 		return err
 	}
 	tree := draft.tree()
