@@ -55,8 +55,8 @@ type lane struct {
 	queue                schedule.Queue
 	fresh                bool
 	plannedAt, life, gap time.Duration
-	// fed is set if pieces that may go by a trunk have landed since.
-	fed bool
+	// fed is set if pieces that may go by a trunk have landed since, and missed if some that were sent are lost.
+	fed, missed bool
 	// planned is the region's count of changes when the queue was made.
 	planned uint64
 	// sent are the pieces that have gone to the neighbour without the queue's knowing: by another lane,
@@ -294,7 +294,7 @@ func (n *Node) setQueue(peer *peer, r *fleet.Region, q schedule.Queue, changes u
 		lane.sent = map[*pieces.Patch]span.Set{}
 	}
 	peer.Parcels, q.Parcels = schedule.Merge(peer.Parcels, r, q.Parcels), nil
-	lane.fed = false
+	lane.fed, lane.missed = false, false
 	lane.queue, lane.fresh, lane.plannedAt, lane.planned = q, true, n.loop.Elapsed(), changes
 	if len(peer.Parcels) > 0 {
 		n.links.Wake(peer.Node)

@@ -36,12 +36,22 @@ func (n *Node) isTrunk(to *fleet.Site) bool {
 	return max(planned.Rate, to.Contact.Rate) >= trunkRate
 }
 
+// missed follows a change in what a neighbour is taken to have been sent.
+func missed(n *Node, to *fleet.Site) {
+	for _, r := range to.Regions {
+		n.peers[to.Node].lane(r).missed = true
+	}
+	n.changed(to)
+}
+
 // lifeIfIdle shortens a queue's life if the link has run out of pieces, and more have landed or been asked for.
+// So does a loss on a trunk, however busy that is: a cluster applies nothing beyond the piece that it lacks.
 func (n *Node) lifeIfIdle(peer *peer, r *fleet.Region, life time.Duration) time.Duration {
 	lane, bearing := peer.lane(r), bearingOn(n.fleet, peer.Site, r)
 	busy := len(peer.Parcels) > 0 && peer.Parcels[0].Class != link.Spare
 	asked := lane.planned < n.state(r).grown && !bearing.Dormant()
-	if busy || !lane.fed && !asked {
+	hasNews := lane.fed || asked || lane.missed
+	if repairs := lane.missed && n.isTrunk(peer.Site); !repairs && (busy || !hasNews) {
 		return life
 	}
 	return min(life, max(feedGap, feedGapAJob*time.Duration(bearing.Jobs()), gapForEachPatch*time.Duration(n.hold.Len())))

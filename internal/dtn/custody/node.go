@@ -143,7 +143,7 @@ func New(config Config) *Node {
 	})
 	n.endpoint = transfer.Endpoint{
 		Loop: n.loop, Links: n.links, KV: config.KV, Fleet: n.fleet, Flood: n.flood, Checker: flood.NewChecker(n.flood),
-		Changed: n.changed, Routed: func() { n.postInventory(true) },
+		Changed: func(to *fleet.Site) { missed(n, to) }, Routed: func() { n.postInventory(true) },
 	}
 	n.loadRevocations()
 	n.loadCharter()
