@@ -48,3 +48,18 @@ func TestAnIdleLinkTakesANewPatchAtOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestAPieceThatATrunkGivesUpIsSentAgainAtOnce(t *testing.T) {
+	t.Parallel()
+	net := newNetwork(t, ample, []window{{a: ground, b: 10, end: minutesADay, rate: 10 * mb, delay: time.Millisecond}})
+	net.runUntil(10)
+	net.radios[ground].givesUp = 3
+	patch, began := net.patch(20*mb), net.Now()
+	net.ship(10, net.job("maps", message.Routine, patch))
+	net.RunUntil(time.Minute, func() bool {
+		return slices.ContainsFunc(net.arrived[10], func(a Arrived) bool { return a.Index == 0 })
+	})
+	if took := net.Now() - began; took > 500*time.Millisecond {
+		t.Errorf("the first piece, which nothing can be applied without, came after %v", took)
+	}
+}

@@ -233,6 +233,8 @@ type radio struct {
 	active  bool
 	open    map[contact.Node]*contact.Contact
 	busy    map[contact.Node]bool
+	// givesUp is how many of the next pieces it reports lost.
+	givesUp int
 	// heard is kept only if the network is listening.
 	heard map[contact.Node]time.Time
 	// settle is told of the ground's answers while disputed is set.
@@ -311,7 +313,10 @@ func (r *radio) send(peer contact.Node) {
 	r.process.After(c.TimeFor(int64(size)), func() {
 		r.busy[peer] = false
 		r.user.Sent(peer, out.Tag, r.Now().Add(c.Delay))
-		if r.open[peer] == c {
+		if size >= message.PieceSize && r.givesUp > 0 {
+			r.givesUp--
+			r.user.Lost(peer, out.Tag)
+		} else if r.open[peer] == c {
 			r.net.carry(r.self, peer, out.Bytes, c.Delay)
 		}
 		r.send(peer)

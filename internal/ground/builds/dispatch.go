@@ -188,7 +188,8 @@ func (q *Queue[W]) start(b *Build[W], chosen choice, team crew) {
 	a.review.Within(q.reviewGap(a.takes))
 	b.attempts, q.attempts[a.id], q.board.stale = append(b.attempts, a), a, true
 	a.charge(1)
-	if b.RecordBegun != nil && !a.inParts() && len(b.attempts) == 1 {
+	cut := inParts(q, a)
+	if b.RecordBegun != nil && !cut && len(b.attempts) == 1 {
 		b.RecordBegun(message.Patch{})
 	}
 	if maker != q.replicas[q.Index] && len(b.attempts) == 1 {
@@ -196,7 +197,7 @@ func (q *Queue[W]) start(b *Build[W], chosen choice, team crew) {
 	}
 	q.Loop.Log().Debug("building", "release", a.order.Target.Short(), "effort", a.order.Effort, "computer", maker.name(), "class", b.class(),
 		"waiters", len(b.waiters), "waited", q.Loop.Elapsed()-b.ordered, "takes", a.takes, "bytes", chosen.Bytes, "best", b.best.Bytes)
-	q.send(lan.Replica(a.replica.replica), note{Assign: assignmentOf(a.id, a.order, a.inParts())})
+	q.send(lan.Replica(a.replica.replica), note{Assign: assignmentOf(a.id, a.order, cut)})
 }
 
 // watch queues a build again while its only attempt runs on, since a slow computer never fails.

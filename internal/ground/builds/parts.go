@@ -1,6 +1,8 @@
 package builds
 
 import (
+	"slices"
+
 	"lodestar/internal/content/depot"
 	"lodestar/internal/protocol/message"
 )
@@ -8,11 +10,17 @@ import (
 // mostPartWaiters bounds the clusters of a patch that is cut, since each part has the ground plan and sign for every one.
 const mostPartWaiters = 64
 
-// inParts reports whether an attempt's patch is to leave as it is made. The two quickest efforts are chosen
-// when a link is waiting. A slower one's patch is small beside its work, and may be dropped for a quicker one.
-func (a *attempt[W]) inParts() bool {
+// inParts reports whether an attempt's patch is to leave as it is made, since some cluster's last hop would be waiting for it.
+// Otherwise parts would only lengthen its shipments.
+func inParts[W comparable](q *Queue[W], a *attempt[W]) bool {
 	b := a.build
-	return b.RecordBegun != nil && !b.Optional && a.order.Effort >= depot.Rough && len(b.waiters) <= mostPartWaiters
+	if b.RecordBegun == nil || b.Optional || len(b.waiters) > mostPartWaiters {
+		return false
+	}
+	return slices.ContainsFunc(q.destinations(b), func(to destination) bool {
+		route := q.Links.Route(to.cluster, a.began)
+		return len(route) > 0 && route[len(route)-1].Leaves.Sub(a.began) <= a.takes
+	})
 }
 
 // hearBegun records the first parts of a build's oldest attempt, once they are here. Any that it passes over come with the next.

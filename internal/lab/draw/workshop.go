@@ -28,5 +28,6 @@ func drawWorkshop(c *Case) {
 	if d.chance(0.3) {
 		w.Retention = spec.Retention{Releases: pick(d, 1, 2, 10), Unused: spec.Duration(time.Hour)}
 	}
+	w.SmallParts = d.chance(0.5)
 	c.Workshop = w
 }

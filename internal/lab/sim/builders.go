@@ -18,6 +18,8 @@ type Workshop struct {
 	Lenders []simdepot.Condition `json:",omitempty"`
 	// Retention is the fleet's.
 	Retention spec.Retention `json:",omitzero"`
+	// SmallParts is simdepot.Catalog.SmallParts.
+	SmallParts bool `json:",omitempty"`
 }
 
 // Spell is a builder's condition from some time on.

@@ -271,6 +271,7 @@ func newRun(s *scenario.Scenario, options Options) *run {
 	r.upgrades, r.plannedJobs = upgrades{planned: options.Upgrades}, options.Jobs
 	r.catalog, r.snapshots = simdepot.NewCatalog(withScriptApps(s, options.Script)), map[uint64][]snapshot{}
 	r.catalog.Nominal, r.workshop = options.NominalCosts, options.Workshop
+	r.catalog.SmallParts = r.workshop != nil && r.workshop.SmallParts
 	if r.workshop != nil {
 		r.catalog.Lenders = r.workshop.Lenders
 	}

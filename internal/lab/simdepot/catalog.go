@@ -49,6 +49,8 @@ type Catalog struct {
 	// Nominal charges a patch only for its bytes, on as many cores as it likes, at any effort. It is off because that hides
 	// most of what making and applying cost; set it to compare with release 2.0. See journal/real-costs.md.
 	Nominal bool
+	// SmallParts cuts patches 16 times as finely, so that a small scenario has parts too.
+	SmallParts bool
 	// Lenders are the conditions in which each site's machines decode, by their numbers and then round again. None means sound.
 	Lenders   []Condition
 	computers scenario.Computers
@@ -247,7 +249,7 @@ func (c *Catalog) patch(order depot.Order) *patch {
 		p.hurried, content, recipe = true, charged.Bytes, fmt.Sprint(recipe, order.Effort, charged.Bytes)
 	}
 	p.Size, p.seed = patchHeader+int64(float64(content)*(1+patchOverhead)), digest.Of([]byte(recipe))
-	if order.Begun != nil && p.Size > depot.PartAfter(0) {
+	if order.Begun != nil && p.Size > c.partAfter(0) {
 		return c.cut(p, order, recipe)
 	}
 	if order.KeyFor != nil {

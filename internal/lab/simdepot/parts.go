@@ -9,13 +9,20 @@ import (
 	"lodestar/internal/protocol/message"
 )
 
+func (c *Catalog) partAfter(bytes int64) int64 {
+	if c.SmallParts {
+		return depot.PartAfter(16*bytes) / 16 / message.PieceSize * message.PieceSize
+	}
+	return depot.PartAfter(bytes)
+}
+
 // cut divides a patch where the real ground would.
 func (c *Catalog) cut(p *patch, order depot.Order, recipe string) *patch {
 	size := p.Size
 	for p.Size = 0; p.Size < size; {
 		own := fmt.Sprint(recipe, " from ", p.Size)
 		part := &patch{target: p.target, whole: p, seed: digest.Of([]byte(own))}
-		part.Size, part.Key = min(depot.PartAfter(p.Size), size-p.Size), order.PartKey(p.Patch, part.seed)
+		part.Size, part.Key = min(c.partAfter(p.Size), size-p.Size), order.PartKey(p.Patch, part.seed)
 		part = c.name(part, own)
 		p.parts, p.Patch = append(p.parts, part), p.With(message.PatchPart{ID: part.ID, Size: part.Size, Key: part.Key}, p.Size+part.Size < size)
 	}
