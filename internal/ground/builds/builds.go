@@ -70,6 +70,8 @@ type Task struct {
 	Work  depot.Work
 	// Optional is set if the patch only saves bytes, since others can do its job. Better is set if it is to replace a hurried one.
 	Optional, Better bool
+	// ForUrgent is set if a better one would be shipped as urgent, though it is made in idle time.
+	ForUrgent bool
 	// Ahead is set on one of those that is to be sent ahead. It is the most bytes that there is room for.
 	Ahead int64
 	// Record puts the patch in the catalogue. It is stored on this replica by then.

@@ -175,7 +175,7 @@ func (q *Queue[W]) start(b *Build[W], chosen choice, team crew) {
 	a.order.Urgent, a.order.Builder = b.class() == message.Urgent, maker.address
 	a.order.Format = formatFor(a.order, maker)
 	// The draw is made only now, since a build may be placed many times before it begins.
-	if a.order.Urgent || a.checker.address != "" && q.Loop.Rand().IntN(sampled) == 0 {
+	if b.priority() == message.Urgent || b.ForUrgent || a.checker.address != "" && q.Loop.Rand().IntN(sampled) == 0 {
 		a.checker = a.replica
 	}
 	a.order.Checker = a.checker.address

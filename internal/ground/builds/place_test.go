@@ -2,6 +2,7 @@ package builds
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -58,6 +59,19 @@ func TestAReplicaChecksALoneBuildersPatchesAndUrgentOnes(t *testing.T) {
 		if g.ranOn("builder0") == 0 {
 			t.Errorf("of %d builders, the first made nothing", builders)
 		}
+	}
+}
+
+func TestAReplicaChecksTheBetterPatchOfAnUrgentRelease(t *testing.T) {
+	g := newSlowGround(t)
+	g.addManyBuilders(6)
+	for waiter, key := range []string{"0", "1", "2", "3"} {
+		record := func(_ depot.Built, done func(error)) { done(nil) }
+		g.leader().Want(waiter, Task{Key: key + "+", Order: upgradeOf(key), Work: helm, Optional: true, Better: true, ForUrgent: true, Record: record}, message.Bulk)
+	}
+	g.Run(time.Hour)
+	if !slices.ContainsFunc(g.ran, func(r run) bool { return r.Builder != "" }) || slices.ContainsFunc(g.ran, func(r run) bool { return r.Checker != "" }) {
+		t.Errorf("it ran %+v", g.ran)
 	}
 }
 

@@ -178,6 +178,8 @@ func (r *replica) Liken(_ depot.Order, done func(depot.Likeness)) {
 	r.process.After(time.Second, func() { done(r.g.likeness) })
 }
 
+func (r *replica) HasPatch(digest.Sum) bool { return false }
+
 func (r *replica) FetchPatch(id digest.Sum, done func(error)) {
 	r.process.Post(func() {
 		r.stored[id] = true

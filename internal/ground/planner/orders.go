@@ -20,6 +20,8 @@ type task struct {
 	born  time.Time
 	// A merged patch stands for several that exist, and a better one for a hurried one.
 	merged, better bool
+	// forUrgent is as in builds.Task.
+	forUrgent bool
 	// An unasked patch is to be sent ahead. Like a better one, it takes only an idle computer.
 	unasked bool
 	// room is the most bytes that such a one may have, if it may be made at less than the best effort.
@@ -67,7 +69,7 @@ func (p *Planner) forQueue(t task) builds.Task {
 			p.propose(command{Add: e}, done)
 		}
 	}
-	queued := builds.Task{Key: key, Order: order, Work: t.work, Better: t.better || t.unasked, Optional: t.merged || t.better || t.unasked, Ahead: t.room, Record: record}
+	queued := builds.Task{Key: key, Order: order, Work: t.work, Better: t.better || t.unasked, Optional: t.merged || t.better || t.unasked, ForUrgent: t.forUrgent, Ahead: t.room, Record: record}
 	if joinsParts(order) {
 		queued.RecordBegun = func(soFar message.Patch) {
 			if soFar.More {
@@ -98,7 +100,7 @@ func (w *planning) improve(e *edge) {
 		return
 	}
 	t := w.taskFor(k, w.release(e.From))
-	t.merged, t.better, t.born = e.Merged, true, time.UnixMilli(e.Born)
+	t.merged, t.better, t.forUrgent, t.born = e.Merged, true, w.priority(k) == message.Urgent, time.UnixMilli(e.Born)
 	if t.order.Base.IsZero() && keyOf(t.order) != e.Key {
 		t.order.Others = w.others()
 	}
