@@ -15,7 +15,13 @@ type Artifact struct {
 	*Manifest
 	Built   Built
 	spool   *Spool
-	origins map[Chunk]origin
+	origins map[Chunk]seen
+}
+
+// seen is a chunk as it was when it was hashed.
+type seen struct {
+	origin
+	sum QuickSum
 }
 
 // NewArtifact has no manifest, and only the chunks that are Put in it. The caller must Close it.
@@ -24,7 +30,7 @@ func NewArtifact() (*Artifact, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Artifact{spool: spool, origins: map[Chunk]origin{}}, nil
+	return &Artifact{spool: spool, origins: map[Chunk]seen{}}, nil
 }
 
 // Open reads an artifact as Read does. The caller must Close it.
@@ -49,9 +55,10 @@ func open(ctx context.Context, artifact string, files *tree) (*Artifact, error) 
 		if at.path == "" {
 			return a.spool.Put(chunk, data)
 		}
+		found := seen{at, QuickSumOf(data)}
 		mu.Lock()
 		defer mu.Unlock()
-		a.origins[chunk] = at
+		a.origins[chunk] = found
 		return nil
 	})
 	if err != nil {
@@ -81,7 +88,7 @@ func (a *Artifact) Append(buf []byte, chunk Chunk) ([]byte, error) {
 	if _, err := file.ReadAt(grown[len(buf):], at.offset); err != nil && err != io.EOF {
 		return buf, err
 	}
-	if ChunkOf(grown[len(buf):]) != chunk {
+	if QuickSumOf(grown[len(buf):]) != at.sum {
 		return buf, invalid("%s changed while it was being read", at.path)
 	}
 	return grown, nil

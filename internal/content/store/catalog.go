@@ -194,7 +194,7 @@ func (s *Store) check(id digest.Sum) (changed bool, err error) {
 func (s *Store) Reread(m *release.Manifest) {
 	buf := make([]byte, 0, release.MaxChunk)
 	for _, chunk := range m.Chunks() {
-		_, _ = s.Append(buf, chunk)
+		s.prove(buf, chunk)
 	}
 }
 
@@ -211,7 +211,7 @@ func (s *Store) Examine(id digest.Sum) (changed bool) {
 func (s *Store) Audit() (changed, complete bool) {
 	buf := make([]byte, 0, release.MaxChunk)
 	for _, chunk := range s.chunksWhere(func(_ digest.Sum, at place) bool { return at.flaw != sound }) {
-		_, _ = s.Append(buf, chunk)
+		s.prove(buf, chunk)
 	}
 	complete = len(s.chunksWhere(func(_ digest.Sum, at place) bool { return at.flaw == unreadable })) == 0
 	for _, id := range s.Known() {

@@ -222,7 +222,7 @@ func (s *Store) Scrub(ctx context.Context, rate int) {
 	// A share of the sums at a time keeps the list small in a large store.
 	for share := range byte(16) {
 		for _, chunk := range s.chunksWhere(func(sum digest.Sum, _ place) bool { return sum[0]%16 == share }) {
-			_, _ = s.Append(buf, chunk)
+			s.prove(buf, chunk)
 			unpaid += int(chunk.Size) + files.Block
 			if unpaid < stride {
 				continue

@@ -2,7 +2,8 @@
 //
 // Chunks are durable before the manifest that names them appears, and a
 // manifest is gone before its chunks are freed. Nothing is ever moved, so
-// collection needs no spare space. Every read is checked against its hash.
+// collection needs no spare space. Every read is checked: against its hash, or
+// against the release.QuickSum of bytes that have passed that since the start.
 // It knows no other node, and leaves what to keep and where to mend from to its depot.
 package store
 
@@ -72,6 +73,8 @@ type place struct {
 	offset, size uint32
 	used         uint32
 	flaw         flaw
+	// quick is zero until the chunk has been put or read by this process.
+	quick release.QuickSum
 }
 
 // flaw is why a chunk is set aside. It then counts as missing, so that it is mended,
@@ -127,7 +130,7 @@ func (s *Store) loadPacks() error {
 			return err
 		}
 		for _, r := range records {
-			s.addLocked(p, r)
+			s.addLocked(p, r, 0)
 		}
 	}
 	return nil
@@ -149,13 +152,13 @@ func (s *Store) Close() error {
 	return err
 }
 
-func (s *Store) addLocked(p *pack, r record) {
+func (s *Store) addLocked(p *pack, r record, quick release.QuickSum) {
 	if old, ok := s.chunks[r.chunk.Sum]; ok {
 		old.pack.live--
 	} else {
 		s.bytes += int64(r.chunk.Size)
 	}
-	s.chunks[r.chunk.Sum] = place{pack: p, offset: r.offset, size: r.chunk.Size, used: s.epoch}
+	s.chunks[r.chunk.Sum] = place{pack: p, offset: r.offset, size: r.chunk.Size, used: s.epoch, quick: quick}
 	p.live++
 }
 
@@ -235,14 +238,25 @@ func (s *Store) Arrival(chunk release.Chunk) <-chan struct{} {
 
 // Append implements release.Source. A chunk that cannot be had is set aside, until a read of it succeeds.
 func (s *Store) Append(buf []byte, chunk release.Chunk) ([]byte, error) {
+	return s.read(buf, chunk, false)
+}
+
+// prove reads a chunk and hashes it, which also finds bytes that went wrong between their hashing and Put.
+func (s *Store) prove(buf []byte, chunk release.Chunk) { _, _ = s.read(buf, chunk, true) }
+
+func (s *Store) read(buf []byte, chunk release.Chunk, thorough bool) ([]byte, error) {
 	s.mu.Lock()
 	at := s.chunks[chunk.Sum]
 	s.mu.Unlock()
 	if at.pack != nil && at.size == chunk.Size {
 		grown := slices.Grow(buf, int(chunk.Size))[:len(buf)+int(chunk.Size)]
-		switch _, err := at.pack.file.ReadAt(grown[len(buf):], int64(at.offset)+int64(headerSize)); {
-		case err == nil && release.ChunkOf(grown[len(buf):]) == chunk:
+		data := grown[len(buf):]
+		switch _, err := at.pack.file.ReadAt(data, int64(at.offset)+int64(headerSize)); {
+		case err == nil && !thorough && at.flaw == sound && at.quick == release.QuickSumOf(data):
+			return grown, nil
+		case err == nil && release.ChunkOf(data) == chunk:
 			s.setFlaw(chunk, at, sound)
+			s.setQuick(chunk, release.QuickSumOf(data))
 			return grown, nil
 		case err == nil || errors.Is(err, io.EOF):
 			s.setFlaw(chunk, at, corrupt)
@@ -251,6 +265,15 @@ func (s *Store) Append(buf []byte, chunk release.Chunk) ([]byte, error) {
 		}
 	}
 	return buf, fmt.Errorf("%w: %s", release.ErrMissing, chunk.Sum)
+}
+
+func (s *Store) setQuick(chunk release.Chunk, quick release.QuickSum) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if at, ok := s.chunks[chunk.Sum]; ok {
+		at.quick = quick
+		s.chunks[chunk.Sum] = at
+	}
 }
 
 // setFlaw does nothing if the chunk has moved since it was read.
@@ -297,7 +320,7 @@ func (s *Store) Put(chunk release.Chunk, data []byte) error {
 	}
 	buf := recordBuffers.Get().(*[headerSize + release.MaxChunk]byte)
 	defer recordBuffers.Put(buf)
-	encoded := appendRecord(buf[:0], chunk, data)
+	encoded, quick := appendRecord(buf[:0], chunk, data), release.QuickSumOf(data)
 
 	s.writing.Lock()
 	defer s.writing.Unlock()
@@ -316,15 +339,15 @@ func (s *Store) Put(chunk release.Chunk, data []byte) error {
 	if p.size >= packSize || len(p.records) >= packRecords {
 		s.active = nil
 	}
-	s.announce(p, r)
+	s.announce(p, r, quick)
 	s.awaitDiskLocked(int64(len(encoded)))
 	return nil
 }
 
-func (s *Store) announce(p *pack, r record) {
+func (s *Store) announce(p *pack, r record, quick release.QuickSum) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.addLocked(p, r)
+	s.addLocked(p, r, quick)
 	if s.arrived != nil {
 		close(s.arrived)
 		s.arrived = nil

@@ -42,6 +42,9 @@ func (d *Depot) makeExact(id digest.Sum, dir string, m *release.Manifest) error 
 	extra, err := release.Verify(d.ctx, dir, m)
 	linked := errors.Is(err, release.ErrLinked)
 	if err != nil && !linked || removeAll(dir, extra) != nil {
+		if _, absent := os.Lstat(dir); absent == nil { // the same wrong bytes must not be written twice
+			d.store.Reread(m)
+		}
 		return d.rewrite(id, dir, m, release.Kept{})
 	}
 	if linked { // as release 3.1 laid it out. Most apps run on that, so a disk with no room for a copy stops none.
