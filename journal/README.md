@@ -70,6 +70,7 @@ To learn the design, begin with [custody](custody-by-state.md), [scheduling](sch
 - [Paths with a small MTU](small-paths.md)
 - [Crossing a relay that is not ours](gateways.md)
 - [Bearers, budgets and TLS](bearers.md)
+- [Carriers that many sites share](carriers.md)
 
 ## Releases and patches
 - [Storing chunks and pieces](chunk-store.md)
@@ -203,6 +204,7 @@ To learn the design, begin with [custody](custody-by-state.md), [scheduling](sch
 - [The promises that are checked](promises.md)
 - [Which known issues are limits](impossible-rows.md)
 - [Runs of the independent check](fault-runs.md)
+- [Checking shared work, known layers, overload and slow disks](checking-shared-work.md)
 - [Making the fault run see more](seeing-more.md)
 - [A second reading of changed tests](second-reading.md)
 - [Tests that were replaced since 3.0](tests-replaced-since-3.0.md)

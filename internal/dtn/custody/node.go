@@ -115,7 +115,8 @@ type Node struct {
 	// freeWays has the ground look for clusters whose free way has failed, or is back.
 	freeWays *loop.Alarm
 	// ways is nil once it is out of date.
-	ways *Ways
+	ways   *Ways
+	census census
 	// siblings is nil on a relay.
 	siblings *siblings
 
@@ -147,7 +148,7 @@ func New(config Config) *Node {
 	})
 	n.endpoint = transfer.Endpoint{
 		Loop: n.loop, Links: n.links, KV: config.KV, Fleet: n.fleet, Flood: n.flood, Checker: flood.NewChecker(n.flood),
-		Changed: n.changed, Routed: func() { n.postInventory(true) },
+		Changed: func(to *fleet.Site) { missed(n, to) }, Routed: func() { n.postInventory(true) },
 	}
 	n.Keys = newKeys(n)
 	n.loadRevocations()

@@ -80,7 +80,7 @@ func (f form) of(m message.Member) message.Member {
 		m.Machines = 0
 	}
 	if f == far {
-		m.Bearers, m.Statements = nil, signing.Drawn(m.Statements)
+		m.Bearers, m.Carrier, m.Statements = nil, contact.Carrier{}, signing.Drawn(m.Statements)
 	}
 	return m
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"lodestar/api"
+	"lodestar/internal/dtn/contact"
 	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
@@ -25,3 +26,14 @@ func endorsed(input api.NewFleet, charter message.Charter, root Root) bool {
 
 // KeepsRolls is false of a site that may go back to 3.1, which knows only the keys that the root derives.
 func KeepsRolls(site message.Member) bool { return site.Level >= level.Fourth }
+
+// checkCarrierLevel refuses a carrier that release 3.1 would ignore at its hub, or drop from the ground's charter.
+func checkCarrierLevel(c contact.Carrier, sites roster, old message.Charter) error {
+	ground := old.Ground()
+	for _, site := range []*message.Member{&ground, sites.numbered[c.Hub]} {
+		if site != nil && site.Level < level.Fourth {
+			return fmt.Errorf("carrier %s needs level %v at %s; run `lodestar levels raise %[3]s`", c.Name, level.Fourth, site.Name)
+		}
+	}
+	return nil
+}

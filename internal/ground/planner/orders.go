@@ -20,6 +20,8 @@ type task struct {
 	born  time.Time
 	// A merged patch stands for several that exist, and a better one for a hurried one.
 	merged, better bool
+	// forUrgent is as in builds.Task.
+	forUrgent bool
 	// An unasked patch is to be sent ahead. Like a better one, it takes only an idle computer.
 	unasked bool
 	// room is the most bytes that such a one may have, if it may be made at less than the best effort.
@@ -51,18 +53,33 @@ func (p *Planner) hopeless(key string) bool { return p.builds.Hopeless(key) }
 
 func (p *Planner) forQueue(t task) builds.Task {
 	key, order := t.key(), t.order
-	return builds.Task{Key: key, Order: order, Work: t.work, Better: t.better || t.unasked, Optional: t.merged || t.better || t.unasked, Ahead: t.room, Record: func(built depot.Built, done func(error)) {
+	record := func(built depot.Built, done func(error)) {
 		e := &edge{
-			Key: key, Patch: built.Patch, PatchKey: built.Key, Born: t.born.UnixMilli(), Repair: len(order.Repair) > 0,
+			Key: key, Patch: built.Patch, PatchKey: built.Key, Parts: built.Parts, More: built.More, Born: t.born.UnixMilli(), Repair: len(order.Repair) > 0,
 			Merged: t.merged, Plain: order.Plain, Format: formatOf(order), Hurried: built.Hurried, Largest: built.Largest,
 		}
 		// A patch of a rewrite may have had no use for its base.
 		if !order.Base.IsZero() && slices.Contains(built.Bases, order.Base.Short()) {
 			e.From = order.Base.Short()
 		}
-		p.node.Restore(built.ID)
-		p.propose(command{Add: e}, done)
-	}}
+		for _, part := range built.Carried() {
+			p.node.Restore(part.ID)
+		}
+		if !e.More || !p.begun[key].has(built.Patch) {
+			p.propose(command{Add: e}, done)
+		}
+	}
+	queued := builds.Task{Key: key, Order: order, Work: t.work, Better: t.better || t.unasked, Optional: t.merged || t.better || t.unasked, ForUrgent: t.forUrgent, Ahead: t.room, Record: record}
+	if joinsParts(order) {
+		queued.RecordBegun = func(soFar message.Patch) {
+			if soFar.More {
+				record(depot.Built{Patch: soFar}, nil)
+			} else if p.begun[key] != nil {
+				p.propose(command{Forget: []string{key}}, nil)
+			}
+		}
+	}
+	return queued
 }
 
 // SetBuilders gives the addresses of the fleet's builders.
@@ -83,7 +100,7 @@ func (w *planning) improve(e *edge) {
 		return
 	}
 	t := w.taskFor(k, w.release(e.From))
-	t.merged, t.better, t.born = e.Merged, true, time.UnixMilli(e.Born)
+	t.merged, t.better, t.forUrgent, t.born = e.Merged, true, w.priority(k) == message.Urgent, time.UnixMilli(e.Born)
 	if t.order.Base.IsZero() && keyOf(t.order) != e.Key {
 		t.order.Others = w.others()
 	}
