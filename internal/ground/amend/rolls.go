@@ -127,11 +127,14 @@ func (f *filer) publishGround() {
 	}
 }
 
-// firstTicket gives the keys of a site that has none yet.
+// firstTicket gives the keys of a site that has none yet. A restored ground may hear only of a ticket that was revoked, and then draws another key.
 func firstTicket(roll signing.Roll) (_ message.PublicKeys, granted bool) {
-	for _, e := range roll.Entries {
-		if public, err := keys.TicketKeys(e.Grant); e.Good && e.Kind == signing.Ticket && err == nil {
-			return public, true
+	for _, good := range []bool{true, false} {
+		for _, e := range roll.Entries {
+			public, err := keys.TicketKeys(e.Grant)
+			if e.Kind == signing.Ticket && e.Good == good && e.Revoked != good && err == nil {
+				return public, true
+			}
 		}
 	}
 	return message.PublicKeys{}, false

@@ -22,6 +22,8 @@ type directory struct {
 	rules func() signing.Rules
 	// sites has the history of each other site about which anything is stated.
 	sites map[contact.Node]*history
+	// askers are the peers that have said that they have no key for this site.
+	askers []contact.Node
 	// met holds the exchange key of each relay that has introduced itself since the latest charter.
 	met *sync.Map
 

@@ -15,6 +15,8 @@ type hello struct {
 	Statements []signing.Statement `cbor:"1,keyasint"`
 	// Ground is set once the root has replaced the ground's derived key, with which its members were granted.
 	Ground message.PublicKeys `cbor:"2,keyasint,omitzero"`
+	// Asks is set if the sender's charter has no key for its peer, as after the ground was restored from before that site's ticket.
+	Asks bool `cbor:"3,keyasint,omitempty"`
 }
 
 // Hello is what a peer may need before it can hear this node, or be heard. It is nothing while both have the keys that they began with.
@@ -31,18 +33,19 @@ func (r *Ring) Hello(peer contact.Node) []byte {
 			statements = append(statements, h.roll().Proof(known.fleet.roll())...)
 		}
 	}
-	statements = slices.Concat(statements, r.plea(known, self))
+	statements = slices.Concat(statements, r.plea(known, self, peer))
 	// The ground's own slices mend its neighbours' views of other sites. Only a hello can mend a site's view of itself.
 	if h := known.sites[peer]; h != nil {
 		statements = append(statements, h.roll().Ruling()...)
 	}
+	asks := AwaitsTicket(known.members[peer])
 	// A peer that has not heard of a signer's end may go by what its thief has said, and one that has may lack what was renewed.
 	if len(known.rules().Revoked) > 0 {
 		statements = append(statements, known.rollOf(self.Node).Ruling()...)
-	} else if len(statements) == 0 {
+	} else if len(statements) == 0 && !asks {
 		return nil
 	}
-	said := hello{Statements: signing.Union(statements, known.rules().Statements, known.fleet.roll().Ruling())}
+	said := hello{Asks: asks, Statements: signing.Union(statements, known.rules().Statements, known.fleet.roll().Ruling())}
 	if known.ground.Keys.Version > 0 {
 		said.Ground = known.ground.Keys
 	}
@@ -51,8 +54,9 @@ func (r *Ring) Hello(peer contact.Node) []byte {
 
 // plea is what a node says of itself. One that lacks its site's key says who it is, and which keys it would refuse, for the
 // ground to draw another. A relay that was added by a ticket shows that, for sites whose charters do not name it yet.
-func (r *Ring) plea(known *directory, self message.Member) (statements []signing.Statement) {
-	lacks, introduces := known.held.lacks || !known.held.present, self.Role == message.Relay && self.Keys.Ticketed
+// So does any site, to a peer that has asked.
+func (r *Ring) plea(known *directory, self message.Member, peer contact.Node) (statements []signing.Statement) {
+	lacks, introduces := known.held.lacks || !known.held.present, self.Keys.Ticketed && (self.Role == message.Relay || slices.Contains(known.askers, peer))
 	if len(r.own) == 0 || !lacks && !introduces {
 		return nil
 	}
@@ -74,6 +78,12 @@ func (r *Ring) Hear(peer contact.Node, data []byte) (wasted bool) {
 	known := r.known.Load()
 	if err != nil {
 		return true
+	}
+	if _, listed := known.members[peer]; said.Asks && listed && !slices.Contains(known.askers, peer) {
+		next := *known
+		next.askers, next.edition = append(slices.Clip(known.askers), peer), known.edition+1
+		known = &next
+		r.known.Store(known)
 	}
 	ground := known.ground
 	ground.Keys = said.Ground
