@@ -65,18 +65,7 @@ So it is a flag on a viewer's grant, and only the server's routes that save noth
 Only the ground knows operators' tokens, and its metrics matter most when it has no majority. So there is one token for scrapers, whose hash is in each `keys` file.
 Leaving out the named samples for a caller without it would have silenced alerting rules with no sign. A 401 shows as a target that is down.
 A fleet that upgrades over its links keeps its files, and so its scrapers. The node's own computer needs no token, since apps there see each other's command lines anyway.
-The token is derived from the root, so it cannot be replaced until `join` writes the nodes' files.
+The token is derived from the root, so it cannot be replaced.
 
-## What tickets and rotation must change
-In this order. They land together, at level 4.
-
-1. **`protocol/signing`.** Add claims that grant and revoke tickets and members. `Rules` follows chains from the root, and gives each site's good keys. Test it against the model's histories first.
-2. **`protocol/keys`.** `Ring` takes those from statements, in place of `Member.Keys`: `Verify` tries a site's good keys, and `Seal` has several recipients. `LinkKey` and the pair keys of `cipher.go`
-   become keys that the sender draws, and announces in a hello. `Introduction` and all of `Authority`'s derivations move to `previous.go`, for wiped nodes' upgrades.
-3. **`dtn/link`, `dtn/custody`.** Send a hello until it is acknowledged, and keep several keys for each peer. `dtn/share` gives a site only its neighbours' statements, which now all ride in the ground's entry, under a limit of 200.
-4. **`ground/amend`.** `MembersOf` and `keepKeys` become the only path. In `checkTokenAlone`, a new site passes if a signer has granted its ticket. `checkKey`, `Facts.Installed`, the endorsement and then `lineage.go` go.
-   Statements need their own records in the ledger, so that a join does not rewrite the fleet's.
-5. **`node/config`.** `join` writes what `writeNode` does, with a key of the node's own, and `init` calls it. Statements are kept beside `keys`. `Open` stops needing the authority.
-6. **LAN TLS.** `MutualTLS` and `PeerOf` check a member's grant in place of an issuer. The ground's ticket takes over `LimitedPEM`. `platform/certs` stays as it is.
-7. **`cluster`.** Controllers seal their secrets again when an inbox is voided. `Charter.AsStrictAs` and `Retired` give way to the union of statements.
-8. **`lab/sim`.** `Rotation` and `spareKeys` become drawn joins, thefts and revocations, and `trust.go` checks the invariant.
+## Tickets and rotation
+They came next. See [joining](joining.md) and [changing keys](rekeying.md).
