@@ -18,6 +18,8 @@ const (
 	firstRepeat, laterRepeat = 16, 512
 	// It is also repeated after helloGap, which doubles up to lastHelloGap. A peer that leaves helloGap unanswered may have lost the key.
 	helloGap, lastHelloGap = 2 * time.Minute, 16 * time.Minute
+	// A hello of over usualHello bytes is repeated more seldom, to stay within a hundredth of a slow window.
+	usualHello = 2048
 	// answerGap is the least time between two answers to a peer's datagrams that do not open. Anyone can send those.
 	answerGap = 10 * time.Second
 )
@@ -43,9 +45,9 @@ type Greeter struct {
 
 type greeting struct {
 	edition uint64
-	// sum is the hello's, and silent is set if that is empty.
+	// sum is the hello's. weight is 0 if that is empty, and otherwise stretches the later repeats.
 	sum    uint32
-	silent bool
+	weight int
 	// agreed is set once the peer has been heard since the hello last changed. waiting is set from the next sending, at since.
 	agreed, waiting bool
 	since           time.Duration
@@ -78,7 +80,7 @@ func (g *Greeter) greeting(peer contact.Node) *greeting {
 	}
 	hello := g.hellos.Hello(peer)
 	if sum := crc32.ChecksumIEEE(hello); known == nil || known.sum != sum {
-		known = &greeting{sum: sum, silent: len(hello) == 0, gap: helloGap}
+		known = &greeting{sum: sum, weight: (len(hello) + usualHello - 1) / usualHello, gap: helloGap}
 		g.peers[peer] = known
 	}
 	known.edition = edition
@@ -94,20 +96,20 @@ func (g *Greeter) Due(peer contact.Node, datagrams int) []byte {
 	if !p.waiting {
 		p.waiting, p.since = true, now
 	}
-	if p.silent || p.agreed && now-p.since < helloGap {
+	if p.weight == 0 || p.agreed && now-p.since < helloGap {
 		return nil
 	}
 	p.left -= datagrams
 	switch {
 	case now >= p.at:
 		// After a long pause this is a new contact, whose start may well be lost.
-		p.left = laterRepeat
+		p.left = laterRepeat * p.weight
 		if p.at == 0 || now-p.at > helloGap {
 			p.left = firstRepeat
 		}
-		p.at, p.gap = now+p.gap, min(2*p.gap, lastHelloGap)
+		p.at, p.gap = now+p.gap*time.Duration(p.weight), min(2*p.gap, lastHelloGap)
 	case p.left <= 0:
-		p.left = laterRepeat
+		p.left = laterRepeat * p.weight
 	default:
 		return nil
 	}

@@ -50,7 +50,7 @@ func TestRepeatsOfAHelloFillEachOthersGaps(t *testing.T) {
 	from, to := NewCodec(1, keys[0].Key, elapsed), NewCodec(2, keys[1].Key, elapsed)
 	to.Use(Introductions{Hellos: &keys[1]})
 	pieces := from.cutHello(source{node: 2}, keys[0].Hello(2))
-	for step, piece := range [][]byte{pieces[2], pieces[0][:9], pieces[2], pieces[0], pieces[1]} {
+	for step, piece := range [][]byte{pieces[1], pieces[0][:9], pieces[1], pieces[0]} {
 		if len(piece) > MTU || keys[1].Edition() != 0 {
 			t.Fatalf("before piece %d, of %d bytes, the receiver has key %d", step, len(piece), keys[1].Edition())
 		}

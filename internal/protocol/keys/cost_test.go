@@ -44,6 +44,8 @@ func TestKeysCostUnderAHundredthOfASlowWindow(t *testing.T) {
 	h.revoke(siteNode, h.members[2].holder())
 	h.members = h.members[:2]
 	measure("after a revocation too", windowBytes/100)
+	h.sign(groundNode, h.roll(groundNode).Rotate(), nil)
+	measure("after the ground's rotation too", windowBytes/100)
 }
 
 func TestAJoinChangesNoCharter(t *testing.T) {

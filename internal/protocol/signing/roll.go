@@ -115,7 +115,7 @@ func (r *Roll) grant() {
 			}
 		}
 		room := map[bool]int{true: mostGranted, false: mostPending}[good]
-		for followed := 0; followed < len(r.Entries); followed++ {
+		for followed := 0; followed < len(r.Entries); followed++ { //nolint:intrange // the entries grow
 			if r.Entries[followed].Good == good {
 				room = r.follow(r.Entries[followed], room)
 			}

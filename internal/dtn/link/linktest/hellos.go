@@ -8,8 +8,8 @@ import (
 	"lodestar/internal/dtn/contact"
 )
 
-// HelloSize takes several datagrams.
-const HelloSize = 3000
+// HelloSize takes two datagrams.
+const HelloSize = 2000
 
 // Keys are one node's link.Keys and link.Hellos. A hello tells of a later key than the first.
 type Keys struct{ version atomic.Uint64 }
