@@ -36,6 +36,19 @@ type keyFiles struct {
 	own     keys.Own
 }
 
+// listedIn is the member's first key. If the ground has not heard of that, it is the ticket's or the derived one that granted it.
+func (f keyFiles) listedIn(roll signing.Roll) signing.Key {
+	granter := roll.Key
+	for _, e := range roll.Entries {
+		if e.Holder() == f.own.Keys[0].Public() {
+			return e.Holder()
+		} else if e.Kind == signing.Ticket && e.Inbox == f.own.Inbox.Public() {
+			granter = e.Key
+		}
+	}
+	return granter
+}
+
 // locksmith is the administrator who changes keys. Only in a run that has one do members have keys of their own.
 type locksmith struct {
 	run    *run
@@ -116,7 +129,7 @@ func (l *locksmith) steal(site spec.Site, index int) {
 	revoke := func() {
 		l.files[target] = fresh
 		r.restart(r.nodes[target], 0, restartTime)
-		l.change(site.Node, func(roll signing.Roll) (signing.KeyChange, error) { return roll.Revoke(stolen.own.Keys[0].Public()) }, func(saved bool) {
+		l.change(site.Node, func(roll signing.Roll) (signing.KeyChange, error) { return roll.Revoke(stolen.listedIn(roll)) }, func(saved bool) {
 			if saved {
 				l.revoked = append(l.revoked, stolen)
 			}
