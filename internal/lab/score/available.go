@@ -18,7 +18,11 @@ func (r *replayer) checkStop(e record.Event, before int) {
 	}
 	// A fault that crashes an instance during such a wait is no doing of the cluster's either.
 	crashed := slices.ContainsFunc(r.site.onMachines, func(f scenario.Fault) bool {
-		return f.Kind == scenario.CrashApps && f.Target.Index == e.Machine && math.Abs(f.At.Seconds()-e.T) < time.Millisecond.Seconds()
+		// A stop names only its process, and that one's start the machine.
+		startedThere := func(start record.Event) bool {
+			return start.Kind == record.Start && start.ID == e.ID && start.Machine == f.Target.Index
+		}
+		return f.Kind == scenario.CrashApps && math.Abs(f.At.Seconds()-e.T) < time.Millisecond.Seconds() && slices.ContainsFunc(r.acts, startedThere)
 	})
 	harmless := (left == before || crashed) && (r.site.wasHeadless(0, e.T) || r.site.mayHaveWaited(r.whole, e.T))
 	if e.Kind != record.Stop || r.site.wasHeadless(e.T, e.T) || harmless || r.belowFloor(e.T-r.site.notice, e.T) {
