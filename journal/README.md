@@ -81,6 +81,7 @@ To learn the design, begin with [custody](custody-by-state.md), [scheduling](sch
 - [Choosing an effort](choosing-an-effort.md)
 - [True prices of an effort](true-prices.md)
 - [Fewer bytes in first installs](first-installs.md)
+- [Releases of up to 300 GB](very-large-releases.md)
 - [Building on every computer](builders.md)
 - [Builders add up](builders-add-up.md)
 - [One large program on every core](large-programs.md)

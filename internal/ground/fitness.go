@@ -13,6 +13,7 @@ import (
 	"lodestar/internal/content/release"
 	"lodestar/internal/ground/inspect"
 	"lodestar/internal/ground/ledger"
+	"lodestar/internal/platform/units"
 	"lodestar/internal/platform/yamlfile"
 	"lodestar/internal/protocol/spec"
 )
@@ -42,6 +43,8 @@ func (g *Ground) inspect(submit ledger.Submit, id digest.Sum, done func(ledger.S
 		unread = err
 		if err == nil && len(manifest.Entries()) > mostEntries {
 			fault = fmt.Errorf("it has %d files, and %s has the memory for %d; pack small files together, or add memory", len(manifest.Entries()), smallest, mostEntries)
+		} else if err == nil && manifest.Weight() > mostEntries {
+			fault = fmt.Errorf("it takes %s, which needs as much memory as %d files, and %s has that for %d; add memory", units.Size(manifest.Size()), manifest.Weight(), smallest, mostEntries)
 		} else if err == nil {
 			notes, fault = inspect.Release(submit.Submission.SpecOf(id), manifest, chunks, g.config.Layers)
 			if !isNew && errors.Is(fault, inspect.ErrUnmeant) {

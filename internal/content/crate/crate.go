@@ -26,8 +26,8 @@ import (
 const (
 	// A crate takes no further file once it has MostFiles, or would pass UsualBytes.
 	MostFiles, UsualBytes = 2048, 32 << 20
-	// LargestFile leaves room in a release for the label and the index.
-	LargestFile = release.MaxSize - 1_000_000
+	// LargestFile leaves room for the label and the index, in a release that a ground of any level takes.
+	LargestFile = 64_000_000_000 - 1_000_000
 
 	labelPath, indexPath = "label", "index"
 	longestName          = 255

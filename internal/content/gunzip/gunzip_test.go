@@ -159,3 +159,69 @@ func FuzzItReadsWhatTheStandardLibraryDoes(f *testing.F) {
 		}
 	})
 }
+
+// agree fails unless both readers refuse a stream, or both give the same.
+func agree(t *testing.T, stream []byte) {
+	got, err := inflate(bytes.NewReader(stream))
+	var want []byte
+	standard, refusal := gzip.NewReader(bytes.NewReader(stream))
+	if refusal == nil {
+		want, refusal = io.ReadAll(standard)
+	}
+	if (err == nil) != (refusal == nil) || err == nil && !bytes.Equal(got, want) || strings.Contains(fmt.Sprint(err), "runtime error") {
+		t.Errorf("it gave %d bytes and %v, and the standard library %d and %v", len(got), err, len(want), refusal)
+	}
+}
+
+// FuzzAcrossPieces puts the edge of a piece within a short stream, so that a guess begins there.
+func FuzzAcrossPieces(f *testing.F) {
+	for level := range 4 {
+		var flushed bytes.Buffer
+		w, _ := other.NewWriterLevel(&flushed, 3*level)
+		for part := range slices.Chunk(mixed(uint64(level), 3000)[:3000], 700) {
+			_, _ = w.Write(part)
+			_ = w.Flush()
+		}
+		_ = w.Close()
+		f.Add(flushed.Bytes(), uint16(100))
+	}
+	member := func(size int) []byte { return packed(nil, 6, gzip.Header{Extra: make([]byte, size)}) }
+	const padding = 60_000
+	framing, lead := len(member(1))-1, bytes.Repeat(member(padding), pieceSize/padding)
+	tail := slices.Concat(member(padding), member(padding))
+	f.Fuzz(func(t *testing.T, stream []byte, before uint16) {
+		edge := int(before) % min(len(stream)+1, 10_000)
+		agree(t, slices.Concat(lead, member(pieceSize-len(lead)-framing-edge), stream, tail))
+	})
+}
+
+// FuzzLongStreams draws a stream of several pieces, and may change or cut it.
+func FuzzLongStreams(f *testing.F) {
+	f.Add(uint64(1), uint32(0), uint8(0))
+	f.Fuzz(func(t *testing.T, seed uint64, at uint32, change uint8) {
+		random := rand.New(rand.NewPCG(seed, 1))
+		var stream bytes.Buffer
+		for stream.Len() < 2*pieceSize+overlap {
+			var w interface {
+				io.WriteCloser
+				Flush() error
+			}
+			level := random.IntN(9) - 2
+			if random.IntN(2) == 0 {
+				w, _ = gzip.NewWriterLevel(&stream, level)
+			} else {
+				w, _ = other.NewWriterLevel(&stream, level)
+			}
+			for part := range slices.Chunk(mixed(random.Uint64(), 1<<(10+random.IntN(12))), 1<<(10+random.IntN(14))) {
+				_, _ = w.Write(part)
+				_ = w.Flush()
+			}
+			_ = w.Close()
+		}
+		data := stream.Bytes()
+		agree(t, data)
+		data[int(at)*4099%len(data)] ^= change
+		agree(t, data)
+		agree(t, data[:int(at)*4099%len(data)])
+	})
+}

@@ -113,7 +113,7 @@ func closest(n *node, candidates []*node) *node {
 func (p *pairing) byChunks(n *node) (best *node) {
 	votes := map[*node]int{}
 	for _, chunk := range n.chunks {
-		if at, ok := p.chunks[chunk.Sum]; ok {
+		if at, ok := p.chunks.Find(chunk); ok {
 			votes[at.node]++
 			if votes[at.node] > votes[best] {
 				best = at.node

@@ -238,7 +238,7 @@ func (p *planner) sharesLittle(n, partner *node) bool {
 	own := positions(partner)
 	var elsewhere int64
 	for _, chunk := range n.chunks {
-		if _, known := p.chunks[chunk.Sum]; known && own[chunk.Sum] == nil {
+		if p.chunks.Has(chunk) && own[chunk.Sum] == nil {
 			elsewhere += int64(chunk.Size)
 		}
 	}
@@ -280,7 +280,7 @@ func (p *planner) splice(n, partner *node) {
 			k, _ := slices.BinarySearch(at, next)
 			return place{partner, at[min(k, len(at)-1)]}, true
 		}
-		at, ok := p.chunks[n.chunks[i].Sum]
+		at, ok := p.chunks.Find(n.chunks[i])
 		return at, ok && (!at.node.inTarget() || n.mayRepeat(at.node))
 	}
 	for i := 0; i < len(n.chunks); {

@@ -15,7 +15,7 @@ import (
 type survey struct {
 	// held finds a node of the bases by its identity, and chunks a place there by a chunk's sum.
 	held   map[digest.Sum]*node
-	chunks map[digest.Sum]place
+	chunks *release.Table[place]
 	// wanted has the first node of the target with each identity.
 	wanted map[digest.Sum]*node
 	// nodes lists those of the bases, outermost first.
@@ -51,16 +51,20 @@ func (v *survey) addBase(n *node) {
 
 func (v *survey) addChunks(n *node, from, to int) {
 	for i := from; i < to; i++ {
-		if _, ok := v.chunks[n.chunks[i].Sum]; !ok {
-			v.chunks[n.chunks[i].Sum] = place{n, i}
-		}
+		v.chunks.Add(place{n, i})
 	}
+}
+
+// holder is the first node that has a chunk, or nil.
+func (v *survey) holder(chunk release.Chunk) *node {
+	at, _ := v.chunks.Find(chunk)
+	return at.node
 }
 
 // missing counts the bytes of the chunks that are nowhere else.
 func (v *survey) missing(chunks []release.Chunk) (size int64) {
 	for _, chunk := range chunks {
-		if _, ok := v.chunks[chunk.Sum]; !ok {
+		if !v.chunks.Has(chunk) {
 			size += int64(chunk.Size)
 		}
 	}
@@ -69,7 +73,8 @@ func (v *survey) missing(chunks []release.Chunk) (size int64) {
 
 // survey opens, a depth at a time, the containers that only one side has.
 func (m *maker) survey() (*survey, error) {
-	v := &survey{held: map[digest.Sum]*node{}, wanted: map[digest.Sum]*node{}, chunks: map[digest.Sum]place{}}
+	v := &survey{held: map[digest.Sum]*node{}, wanted: map[digest.Sum]*node{}}
+	v.chunks = release.NewTable(func(at place) *release.Chunk { return &at.node.chunks[at.index] })
 	targets, bases := m.roots[0].parts, []*node(nil)
 	for _, root := range m.roots[1:] {
 		bases = append(bases, root.parts...)
@@ -128,7 +133,7 @@ func (m *maker) differences(v *survey, targets, bases []*node) (changed, vanishe
 			continue
 		}
 		for _, chunk := range n.chunks {
-			keptAsItIs[v.chunks[chunk.Sum].node] = true
+			keptAsItIs[v.holder(chunk)] = true
 		}
 	}
 	for _, n := range bases {
@@ -197,7 +202,7 @@ func (v *survey) holdsAbove(n *node) bool {
 // liesDeeperInBase reports whether a member's chunks were found in a stream's whole text, which must be opened to reach its like.
 func (v *survey) liesDeeperInBase(n *node) bool {
 	isText := func(n *node) bool { return n != nil && n.parent.format.HasRecipe() && n.index == container.TextPart }
-	return !isText(n) && slices.ContainsFunc(n.chunks, func(chunk release.Chunk) bool { return isText(v.chunks[chunk.Sum].node) })
+	return !isText(n) && slices.ContainsFunc(n.chunks, func(chunk release.Chunk) bool { return isText(v.holder(chunk)) })
 }
 
 // isSearched reports whether a base's node is of the release that the target replaces, or of a related one.

@@ -48,19 +48,10 @@ type portion struct {
 // portionsOf is a release's distinct chunks, less those that bases have.
 func portionsOf(m *release.Manifest, bases []*release.Manifest) (portions []portion) {
 	const leastStream = 256 << 10
-	seen := map[release.Chunk]bool{}
-	for _, base := range bases {
-		for _, chunk := range base.Chunks() {
-			seen[chunk] = true
-		}
-	}
+	seen := release.ChunksOf(bases...)
 	for _, entry := range m.Entries() {
 		var p portion
-		for _, chunk := range entry.Chunks {
-			if !seen[chunk] {
-				seen[chunk], p.chunks = true, append(p.chunks, chunk)
-			}
-		}
+		p.chunks = release.AddNew(seen, entry.Chunks)
 		if entry.Size() >= leastStream {
 			p.whole = entry.Chunks
 		}

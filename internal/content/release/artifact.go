@@ -15,13 +15,14 @@ type Artifact struct {
 	*Manifest
 	Built   Built
 	spool   *Spool
-	origins map[Chunk]seen
+	origins *Table[*seen]
 }
 
 // seen is a chunk as it was when it was hashed.
 type seen struct {
 	origin
-	sum QuickSum
+	sum   QuickSum
+	chunk Chunk
 }
 
 // NewArtifact has no manifest, and only the chunks that are Put in it. The caller must Close it.
@@ -30,7 +31,7 @@ func NewArtifact() (*Artifact, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Artifact{spool: spool, origins: map[Chunk]seen{}}, nil
+	return &Artifact{spool: spool, origins: NewTable(func(s *seen) *Chunk { return &s.chunk })}, nil
 }
 
 // Open reads an artifact as Read does. The caller must Close it.
@@ -55,10 +56,10 @@ func open(ctx context.Context, artifact string, files *tree) (*Artifact, error) 
 		if at.path == "" {
 			return a.spool.Put(chunk, data)
 		}
-		found := seen{at, QuickSumOf(data)}
+		found := &seen{at, QuickSumOf(data), chunk}
 		mu.Lock()
 		defer mu.Unlock()
-		a.origins[chunk] = found
+		a.origins.Add(found)
 		return nil
 	})
 	if err != nil {
@@ -75,7 +76,7 @@ func open(ctx context.Context, artifact string, files *tree) (*Artifact, error) 
 
 // Append implements Source.
 func (a *Artifact) Append(buf []byte, chunk Chunk) ([]byte, error) {
-	at, ok := a.origins[chunk]
+	at, ok := a.origins.Find(chunk)
 	if !ok {
 		return a.spool.Append(buf, chunk)
 	}
@@ -96,7 +97,7 @@ func (a *Artifact) Append(buf []byte, chunk Chunk) ([]byte, error) {
 
 // Put implements Sink, for the chunks of a release that is derived from the artifact.
 func (a *Artifact) Put(chunk Chunk, data []byte) error {
-	if _, ok := a.origins[chunk]; ok {
+	if a.origins.Has(chunk) {
 		return nil
 	}
 	return a.spool.Put(chunk, data)

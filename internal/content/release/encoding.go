@@ -1,8 +1,10 @@
 package release
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
+	"io"
 
 	"lodestar/internal/content/digest"
 	"lodestar/internal/platform/cursor"
@@ -22,7 +24,23 @@ const (
 
 // Encode gives the manifest's one stored and transmitted form.
 func (m *Manifest) Encode() []byte {
-	out := make([]byte, 0, 16+24*len(m.entries)+36*len(m.chunks))
+	out := bytes.NewBuffer(make([]byte, 0, 16+24*len(m.entries)+36*len(m.chunks)))
+	_, _ = m.WriteTo(out) // A Buffer takes every write.
+	return out.Bytes()
+}
+
+// WriteTo writes what Encode gives, with no copy of it all in memory.
+func (m *Manifest) WriteTo(w io.Writer) (written int64, err error) {
+	const portion = 32 << 10
+	var out []byte
+	flushFrom := func(least int) {
+		if len(out) >= least {
+			if err == nil {
+				_, err = w.Write(out)
+			}
+			written, out = written+int64(len(out)), out[:0]
+		}
+	}
 	number := func(n int) { out = binary.AppendUvarint(out, uint64(n)) }
 	text := func(s string) { number(len(s)); out = append(out, s...) }
 	out = append(out, manifestMagic...)
@@ -43,10 +61,13 @@ func (m *Manifest) Encode() []byte {
 		for _, chunk := range entry.Chunks {
 			number(int(chunk.Size))
 			out = append(out, chunk.Sum[:]...)
+			flushFrom(portion)
 		}
+		flushFrom(portion)
 		previous = entry.Path
 	}
-	return out
+	flushFrom(0)
+	return written, err
 }
 
 // Decode reads untrusted bytes. It accepts only what Encode would write.

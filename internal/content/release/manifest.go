@@ -7,6 +7,7 @@
 package release
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"path"
@@ -18,7 +19,7 @@ import (
 
 // Limits of one release.
 const (
-	MaxSize    = 64_000_000_000
+	MaxSize    = 300_000_000_000
 	MaxEntries = 2_000_000
 	// MaxManifest bounds the encoded manifest.
 	MaxManifest = 256 << 20
@@ -94,11 +95,11 @@ func New(entries []Entry) (*Manifest, error) {
 			entries[i].Chunks = slices.Clip(m.chunks[start:])
 		}
 	}
-	encoded := m.Encode()
-	if len(encoded) > MaxManifest {
+	hash := sha256.New()
+	if length, _ := m.WriteTo(hash); length > MaxManifest { // A hash takes every write.
 		return nil, invalid("its list of files takes more than the limit of %d MiB", MaxManifest>>20)
 	}
-	m.id = digest.Of(encoded)
+	m.id = digest.Sum(hash.Sum(nil))
 	return m, nil
 }
 
@@ -197,17 +198,17 @@ func checkPath(name string) error {
 
 // UniqueSize is the length of the release's distinct chunks, less those that any base has.
 func (m *Manifest) UniqueSize(bases ...*Manifest) (size int64) {
-	unique := make(map[Chunk]struct{}, len(m.chunks))
-	for _, chunk := range m.chunks {
-		unique[chunk] = struct{}{}
-	}
-	for _, base := range bases {
-		for _, chunk := range base.chunks {
-			delete(unique, chunk)
-		}
-	}
-	for chunk := range unique {
+	left := SetOf(m.chunks)
+	for chunk := range left.All() {
 		size += int64(chunk.Size)
+	}
+	counted := SetOf()
+	for _, base := range bases {
+		for i, chunk := range base.chunks {
+			if left.Has(chunk) && counted.Add(&base.chunks[i]) {
+				size -= int64(chunk.Size)
+			}
+		}
 	}
 	return size
 }

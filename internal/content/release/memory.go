@@ -24,3 +24,11 @@ func FewerEntries(a, b int) int {
 	}
 	return min(a, b)
 }
+
+// chunksPerEntry take as much memory as an entry does; see journal/very-large-releases.md.
+const chunksPerEntry = 4
+
+// Weight is the count of entries, up to MaxEntries, that would take as much memory as the release.
+func (m *Manifest) Weight() int {
+	return min(len(m.entries)+max(len(m.chunks)-len(m.entries), 0)/chunksPerEntry, MaxEntries)
+}

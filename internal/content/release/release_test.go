@@ -191,7 +191,7 @@ func TestBadArtifactsAreRefused(t *testing.T) {
 		"dangling":       {tarOf(member{name: "a", kind: tar.TypeLink, link: "b"}), "not an earlier file"},
 		"pipe":           {tarOf(member{name: "a", kind: tar.TypeFifo}), "pipe"},
 		"long name":      {tarOf(regular(strings.Repeat("n", 256), nil)), "no file can have"},
-		"too large":      {huge.Bytes(), "limit of 64 GB"},
+		"too large":      {huge.Bytes(), "limit of 300 GB, from "},
 		"two archives":   {append(tarOf(regular("a", nil)), tarOf(regular("b", nil))...), "more data follows"},
 		"no entries":     {tarOf(), "no files"},
 		"empty file":     {nil, "not a directory, tar or zip"},

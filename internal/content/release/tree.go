@@ -1,6 +1,7 @@
 package release
 
 import (
+	"fmt"
 	"io/fs"
 	"maps"
 	"path"
@@ -52,7 +53,7 @@ func (t *tree) add(name string, mode fs.FileMode, size int64, target string) (*n
 	switch mode.Type() {
 	case 0:
 		if size < 0 || size > MaxSize-t.size {
-			return nil, errTooLarge
+			return nil, fmt.Errorf("%w, from %q on", errTooLarge, name)
 		}
 		t.size += size
 	case fs.ModeDir:

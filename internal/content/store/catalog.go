@@ -234,7 +234,7 @@ func (s *Store) Commit(m *release.Manifest) error {
 		return err
 	}
 	defer draft.Discard()
-	if _, err := draft.Write(m.Encode()); err != nil {
+	if _, err := m.WriteTo(draft); err != nil {
 		return err
 	}
 	var draftErr error
@@ -252,6 +252,7 @@ func (s *Store) Commit(m *release.Manifest) error {
 	if err := draft.Commit(m.ID().String()); err != nil {
 		return err
 	}
+	_ = os.Remove(filepath.Join(s.Unfinished.dir, m.ID().String())) // Most have none, and one that stays expires.
 	s.catalog.Lock()
 	defer s.catalog.Unlock()
 	s.releases[m.ID()] = &holding{}

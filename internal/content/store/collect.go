@@ -139,6 +139,7 @@ func (s *Store) Sweep() (complete bool, err error) {
 			s.use(chunk)
 		}
 	}
+	useUnfinished(s)
 	s.rollIfUnused(floor)
 	_ = s.sync() // A pack that cannot be synced is sealed all the same.
 

@@ -27,6 +27,8 @@ import (
 // Store is one process's chunks and manifests. It is safe for concurrent use.
 // Its locks are taken in the order in which they are declared.
 type Store struct {
+	Unfinished Unfinished
+
 	packDir, manifestDir string
 	// damaged is told that a chunk or manifest was found bad, or good again.
 	damaged func()
@@ -91,7 +93,7 @@ const (
 // read finds bad bytes; Audit then says which releases they belong to.
 func Open(dir string, damaged func()) (*Store, error) {
 	s := &Store{
-		packDir: filepath.Join(dir, "packs"), manifestDir: filepath.Join(dir, "manifests"), damaged: damaged,
+		packDir: filepath.Join(dir, "packs"), manifestDir: filepath.Join(dir, "manifests"), Unfinished: Unfinished{filepath.Join(dir, "unfinished")}, damaged: damaged,
 		chunks: map[digest.Sum]place{}, leases: map[*Lease]struct{}{},
 		releases: map[digest.Sum]*holding{}, holds: map[digest.Sum]int{}, lastHeld: map[digest.Sum]Moment{},
 		manifests: map[digest.Sum]weak.Pointer[release.Manifest]{},
@@ -205,10 +207,10 @@ func (s *Store) Missing(m *release.Manifest) []uint32 { return s.missing(m.Chunk
 
 func (s *Store) missing(chunks []release.Chunk) []uint32 {
 	var missing []uint32
-	seen := map[release.Chunk]bool{}
+	seen := release.SetOf()
 	for i, chunk := range chunks {
-		if !s.use(chunk) && !seen[chunk] {
-			missing, seen[chunk] = append(missing, uint32(i)), true
+		if !s.use(chunk) && seen.Add(&chunks[i]) {
+			missing = append(missing, uint32(i))
 		}
 	}
 	return missing

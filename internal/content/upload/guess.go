@@ -67,13 +67,10 @@ func (s *Server) serveLacked(w http.ResponseWriter, r *http.Request) {
 	if m == nil {
 		return
 	}
-	has := map[release.Chunk]bool{}
-	for _, chunk := range base.Chunks() {
-		has[chunk] = true
-	}
+	has := release.SetOf(base.Chunks())
 	var lacked []uint32
 	for position, chunk := range m.Chunks() {
-		if !has[chunk] {
+		if !has.Has(chunk) {
 			lacked = append(lacked, uint32(position))
 		}
 	}

@@ -127,6 +127,9 @@ func (s *Server) serveMissing(w http.ResponseWriter, r *http.Request, begin bool
 	}
 	missing := s.store.Missing(m)
 	s.noteLacked(m, missing)
+	if begin && m.SizeAt(missing) >= leastResumed {
+		_ = s.store.Unfinished.Keep(m) // Without it the upload only resumes for less long.
+	}
 	if IsWhole(r) {
 		missing = make([]uint32, len(m.Chunks()))
 		for position := range missing {
@@ -138,6 +141,9 @@ func (s *Server) serveMissing(w http.ResponseWriter, r *http.Request, begin bool
 	}
 	_, _ = w.Write(wire.Encode(missing))
 }
+
+// An upload that lacks leastResumed bytes can be resumed for hours, and after a restart. A smaller one is soon sent again.
+const leastResumed = 64 << 20
 
 const wholeQuery = "whole"
 
@@ -195,6 +201,7 @@ func (s *Server) withSession(serve func(*session, *http.Request) error) http.Han
 			http.Error(w, "no such upload is in progress", http.StatusConflict)
 			return
 		}
+		s.store.Unfinished.Renew(upload.manifest.ID())
 		switch err := serve(upload, r); {
 		case errors.Is(err, release.ErrMissing):
 			http.Error(w, err.Error(), http.StatusConflict)

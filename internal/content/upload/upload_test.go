@@ -235,3 +235,24 @@ func TestPlainBytesAreSentOnlyWhereTheyAreQuicker(t *testing.T) {
 		}
 	}
 }
+
+func TestALargeUploadResumesAfterItsSessionHasEnded(t *testing.T) {
+	g, client := newGround(t)
+	m, source := sample(leastResumed)
+	g.before = func(r *http.Request) error {
+		if strings.HasSuffix(r.URL.Path, "/commit") {
+			return errors.New("the line broke")
+		}
+		return nil
+	}
+	if err := client.Send(t.Context(), m, source, nil); err == nil {
+		t.Fatal("it was not interrupted")
+	}
+	g.server.end(g.server.uploads[m.ID().String()])
+	if _, err := g.Sweep(); err != nil {
+		t.Fatal(err)
+	}
+	if missing, err := client.Missing(t.Context(), m); err != nil || missing > 0 {
+		t.Errorf("%d bytes must be sent again: %v", missing, err)
+	}
+}

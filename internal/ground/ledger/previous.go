@@ -5,7 +5,9 @@ import (
 	"slices"
 	"strings"
 
+	"lodestar/api"
 	"lodestar/internal/platform/replica"
+	"lodestar/internal/platform/units"
 	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
@@ -146,4 +148,23 @@ func notePassing(u *update, hook *Webhook, passed []Event, taken Event) {
 		event.Number, event.Moved = number, number-event.Serial()
 		u.put(eventKey(hook.ID, number), event)
 	}
+}
+
+// checkSize refuses a release that 3.1 could not store, or whose patch it could not relay.
+func checkSize(fleet *Fleet, cluster string, size int64) *api.Error {
+	const most = 64_000_000_000
+	if size <= most {
+		return nil
+	}
+	sites := []string{spec.GroundName, cluster}
+	for _, relay := range fleet.Spec.Relays {
+		sites = append(sites, relay.Name)
+	}
+	for _, site := range sites {
+		if fleet.Level(site) < level.Fourth {
+			return api.Errorf(api.Conflict, "the release takes %s, and one of over %s needs level 4 on the ground, its clusters and every relay; run `lodestar levels raise %s`",
+				units.Size(size), units.Size(most), site)
+		}
+	}
+	return nil
 }

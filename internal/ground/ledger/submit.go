@@ -313,7 +313,7 @@ func (l *Ledger) draftPair(caller api.Caller, submit Submit, generation Generati
 		pair.spill(pair.Silent() || slices.Contains(submit.Away, cluster))
 	}
 	quotaLeft, refusal = l.fits(pair)
-	return pair, quotaLeft, refusal
+	return pair, quotaLeft, cmp.Or(checkSize(l.fleet, cluster, step.Size), refusal)
 }
 
 func tentative(app spec.App) bool { return app.Rollout.Probation > 0 || app.Schedule != "" }

@@ -74,6 +74,9 @@ func New(seed uint64) (*Case, error) {
 	if err := drawHotfixChoices(c); err != nil {
 		return nil, err
 	}
+	if err := drawLargeApp(c); err != nil {
+		return nil, err
+	}
 	drawWorkshop(c)
 	drawCheckers(c)
 	drawLenders(c)

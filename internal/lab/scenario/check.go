@@ -6,7 +6,9 @@ import (
 	"slices"
 	"time"
 
+	"lodestar/internal/content/release"
 	"lodestar/internal/platform/lan"
+	"lodestar/internal/platform/units"
 	"lodestar/internal/platform/yamlfile"
 	"lodestar/internal/protocol/spec"
 )
@@ -35,6 +37,8 @@ func (s *Scenario) checkHeader() error {
 			return yamlfile.Field(path+"name", "each app needs a name of its own")
 		case app.Size <= 0:
 			return yamlfile.Field(path+"size", "it must be above zero")
+		case app.Size > release.MaxSize:
+			return yamlfile.Field(path+"size", "a release may take up to %v", units.Size(release.MaxSize))
 		case !slices.Contains([]AppKind{Binary, Tree, Model, Image}, app.Kind):
 			return yamlfile.Field(path+"kind", "%q is not binary, tree, model or image", app.Kind)
 		case app.Replicas < 1:

@@ -65,7 +65,13 @@ func (h *history) trueSince(e record.Event) float64 {
 			firstSign = min(firstSign, in.began, in.possible)
 		}
 	}
-	return max(own.floor, firstSign-h.site.patience)
+	return max(own.floor, firstSign-h.site.patience-h.layingOut())
+}
+
+// layingOut is how much longer than a site's patience a machine may take to copy a very large release, and to lay it out.
+func (h *history) layingOut() float64 {
+	const covered, rate = 20e9, 50e6
+	return max(float64(h.spec.Size)-covered, 0) / rate
 }
 
 func (h *history) noteShown(e record.Event) {

@@ -25,8 +25,17 @@ func (d *Depot) KeepAWhile() {
 // Upload receives a release from an operator's client.
 func (d *Depot) Upload(id digest.Sum, done func(error)) {
 	r := d.release(id)
-	d.process.After(grace, d.releases.use(id))
+	done = d.releases.keepUntil(id, done)
 	d.process.After(takes(r.size, chunkRate)+takes(d.lacks(r), lanRate), func() { d.releases.put(id, done) })
+}
+
+// keepUntil covers a release until the result is called, however long that takes, and a while after.
+func (s *store) keepUntil(id digest.Sum, done func(error)) func(error) {
+	letGo := s.use(id)
+	return func(err error) {
+		s.process.After(grace, letGo)
+		done(err)
+	}
 }
 
 // Collect implements depot.Ground.
@@ -40,7 +49,7 @@ func (d *Depot) OnSurplus(collect func()) { d.releases.surplus = collect }
 
 // Secure implements depot.Ground.
 func (d *Depot) Secure(id digest.Sum, done func(error)) {
-	d.process.After(grace, d.releases.use(id))
+	done = d.releases.keepUntil(id, done)
 	d.releases.check(id)
 	d.Fetch(id, func(err error) {
 		if err != nil {
@@ -61,13 +70,13 @@ func (d *Depot) Secure(id digest.Sum, done func(error)) {
 				continue
 			}
 			wait = max(wait, patience+takes(other.lacks(d.release(id)), lanRate))
-			other.process.After(grace, other.releases.use(id))
-			other.releases.check(id)
-			other.Fetch(id, func(err error) {
+			copied := other.releases.keepUntil(id, func(err error) {
 				if err == nil {
 					d.process.Post(func() { finish(nil) })
 				}
 			})
+			other.releases.check(id)
+			other.Fetch(id, copied)
 		}
 		d.process.After(wait, func() { finish(errAlone) })
 	})

@@ -14,7 +14,7 @@ var appKeys = map[string]string{
 		"A directory that an archive only implies gets mode 0755, as do the entries of a zip with no Unix modes. Of two entries with one name, the later wins.\n\n" +
 		"These are refused: a damaged or empty archive; an encrypted zip; Deflate64, PPMd, xz's ARM64 and RISC-V filters and zstd dictionaries; " +
 		"a path that is absolute, has `..`, passes through a symbolic link or is over 4,000 bytes; a device, pipe or socket; " +
-		"and more than 64 GB, 2,000,000 entries or 256 MiB of manifest.\n\n" +
+		"and more than 300 GB (64 below level 4), 2,000,000 entries or 256 MiB of manifest.\n\n" +
 		"Python ignores a `.pyc` that is tied to its source's time: compile with `--invalidation-mode checked-hash`.",
 	"spec.artifacts": "In its place, one for each architecture: `{amd64: x86.tar, arm64: arm.tar}`.\n\n" +
 		"Each cluster gets the one for the architecture that it has reported. Its label `architecture` overrides that, and serves before its first report or below level 2. " +

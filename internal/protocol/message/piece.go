@@ -14,7 +14,7 @@ import (
 const PieceSize = 256 << 10
 
 // MaxPatchSize bounds the size that a piece or a shipment may declare.
-const MaxPatchSize = 1 << 38
+const MaxPatchSize = 1 << 39
 
 // Piece is a slice of a patch. It carries the hashes that tie it to its
 // patch's id, so any node can check it alone, in any order.

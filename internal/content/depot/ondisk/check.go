@@ -26,20 +26,12 @@ import (
 // be found out only there, and cost a round trip. passed, unless it is nil,
 // is told how long a start of the patch has given chunks of the target, and nothing else.
 func rehearse(ctx context.Context, d *Depot, written io.Reader, target *release.Manifest, bases []*release.Manifest, wanted []release.Chunk, passed func(bytes int64)) error {
-	cluster := &rehearsal{source: d.store, has: make(map[release.Chunk]bool, len(wanted)), passed: passed}
-	for _, chunk := range wanted {
-		cluster.has[chunk] = false
-	}
-	for _, base := range bases {
-		for _, chunk := range base.Chunks() {
-			cluster.has[chunk] = true
-		}
-	}
+	cluster := &rehearsal{source: d.store, wanted: release.SetOf(wanted), has: release.ChunksOf(bases...), passed: passed}
 	built, err := d.decode(ctx, written, bases, cluster, cluster)
 	if err != nil {
 		return fmt.Errorf("checking the patch: %w", err)
 	}
-	if built != nil && built.ID() != target.ID() || slices.ContainsFunc(wanted, func(chunk release.Chunk) bool { return !cluster.has[chunk] }) {
+	if built != nil && built.ID() != target.ID() || slices.ContainsFunc(wanted, func(chunk release.Chunk) bool { return !cluster.has.Has(chunk) }) {
 		return fmt.Errorf("the patch does not give release %s", target.ID().Short())
 	}
 	return nil
@@ -48,10 +40,10 @@ func rehearse(ctx context.Context, d *Depot, written io.Reader, target *release.
 // rehearsal stands in for a cluster's store. It need keep no bytes, since the
 // ground has every chunk that a good patch gives.
 type rehearsal struct {
-	source release.Source
-	mu     sync.Mutex
-	// has lists the wanted chunks too, as false. strayed is set once the patch has given any other.
-	has     map[release.Chunk]bool
+	source      release.Source
+	mu          sync.Mutex
+	wanted, has *release.Set
+	// strayed is set once the patch has given a chunk that is in neither.
 	strayed bool
 	passed  func(bytes int64)
 }
@@ -67,14 +59,17 @@ func (r *rehearsal) decoded(bytes int64) {
 func (r *rehearsal) Put(chunk release.Chunk, _ []byte) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	_, expected := r.has[chunk]
-	r.has[chunk], r.strayed = true, r.strayed || !expected
+	if kept, wanted := r.wanted.Find(chunk); wanted {
+		r.has.Add(kept)
+	} else if r.has.Add(new(chunk)) {
+		r.strayed = true
+	}
 	return nil
 }
 
 func (r *rehearsal) Append(buf []byte, chunk release.Chunk) ([]byte, error) {
 	r.mu.Lock()
-	has := r.has[chunk]
+	has := r.has.Has(chunk)
 	r.mu.Unlock()
 	if !has {
 		return buf, errors.New("the patch reads a chunk that its bases lack")

@@ -24,7 +24,7 @@ func (d *Depot) collectGarbage() {
 		d.notify()
 	}
 	d.reportSurplus(dropped)
-	if d.garbage.Swap(false) || dropped {
+	if abandoned := dropUnfinished(d); d.garbage.Swap(false) || dropped || abandoned {
 		complete := false
 		if err == nil {
 			complete, err = d.store.Sweep()
@@ -36,6 +36,25 @@ func (d *Depot) collectGarbage() {
 	if err != nil {
 		d.config.Loop.Log().Warn("collecting garbage failed", "error", err)
 	}
+}
+
+// An upload that broke off can be resumed for resumeWithin, while one part in resumeShare of the disk is free.
+const (
+	resumeWithin = 6 * time.Hour
+	resumeShare  = 5
+	resumeLook   = 10 * time.Minute
+)
+
+func dropUnfinished(d *Depot) bool {
+	before := time.Now()
+	if room := d.Room(); room.Free > room.Size/resumeShare {
+		before = before.Add(-resumeWithin)
+	}
+	dropped, left := d.store.Unfinished.Drop(before)
+	if left {
+		d.collectAgain.Reset(resumeLook)
+	}
+	return dropped
 }
 
 // reportSurplus asks for a newer list if only its age spares a release. It also

@@ -69,6 +69,8 @@ type Depot struct {
 	garbage atomic.Bool
 	// sweepAgain follows a sweep that had to spare some. Each reads every manifest, so Retain does not hasten it.
 	sweepAgain *time.Timer
+	// collectAgain looks whether an unfinished upload has had its time.
+	collectAgain *time.Timer
 	// auditAgain follows an audit during which the disk failed.
 	auditAgain *time.Timer
 	swarms     swarms
@@ -104,6 +106,7 @@ func open(config Config, batch int) (*Depot, error) {
 		return nil, err
 	}
 	d.ctx, d.cancel = context.WithCancel(context.Background())
+	d.collectAgain = time.AfterFunc(resumeLook, d.collect.raise)
 	d.sweepAgain = time.AfterFunc(0, func() {
 		d.garbage.Store(true)
 		d.collect.raise()

@@ -32,11 +32,11 @@ var ErrSample = errors.New("the sample is malformed")
 
 // Take samples the target's chunks at some positions: those that a base lacks.
 func Take(target *release.Manifest, lacked []uint32, source release.Source) (Sample, error) {
-	changed := map[release.Chunk]bool{}
+	changed := release.SetOf()
 	for _, position := range lacked {
-		changed[target.Chunks()[position]] = true
+		changed.Add(&target.Chunks()[position])
 	}
-	s := newSurvey(target, slices.DeleteFunc(slices.Clone(target.Chunks()), func(c release.Chunk) bool { return changed[c] }), source)
+	s := newSurvey(target, slices.DeleteFunc(slices.Clone(target.Chunks()), changed.Has), source)
 	if err := s.sample(); err != nil {
 		return nil, err
 	}

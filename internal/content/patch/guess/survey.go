@@ -56,17 +56,10 @@ type change struct {
 
 // changesOf lists each chunk of m that other lacks, once.
 func changesOf(m *release.Manifest, other []release.Chunk) (changes []change, bytes int64) {
-	seen := map[release.Chunk]bool{}
-	for _, chunk := range other {
-		seen[chunk] = true
-	}
+	seen := release.SetOf(other)
 	for _, entry := range m.Entries() {
-		c := change{Entry: entry}
-		for _, chunk := range entry.Chunks {
-			if !seen[chunk] {
-				seen[chunk], c.own, bytes = true, append(c.own, chunk), bytes+int64(chunk.Size)
-			}
-		}
+		c := change{entry, release.AddNew(seen, entry.Chunks)}
+		bytes += release.Entry{Chunks: c.own}.Size()
 		if len(c.own) > 0 {
 			changes = append(changes, c)
 		}
