@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"lodestar/internal/protocol/message"
@@ -71,8 +72,8 @@ func (o OneOff) Message() (message.Request, *Error) {
 		return request, Errorf(Invalid, "no request but a restart waits for a freeze, so no other breaks one")
 	case (o.Path != "") != fetch:
 		return request, Errorf(Invalid, "fetch names a path, and no other action does")
-	case fetch && (!filepath.IsLocal(o.Path) || len(o.Path) > maxPath):
-		return request, Errorf(Invalid, "the path must lie within the app's data directory, and be relative to it, such as dump.sql")
+	case fetch && (!filepath.IsLocal(strings.TrimPrefix(o.Path, "/")) || len(o.Path) > maxPath):
+		return request, Errorf(Invalid, "the path must lie within the app's data directory, and be relative to it, such as dump.sql, or be in a container's volume, such as /data/flows.json")
 	case o.Budget < 0 || o.Budget > message.MaxLogBudget:
 		return request, Errorf(Invalid, "a cluster sends at most %d bytes of logs for one request", message.MaxLogBudget)
 	}

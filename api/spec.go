@@ -28,6 +28,7 @@ type (
 	OnUnknown      = spec.OnUnknown
 	Override       = spec.Override
 	Portion        = spec.Portion
+	Publication    = spec.Publication
 	Replicas       = spec.Replicas
 	Resources      = spec.Resources
 	Restore        = spec.Restore

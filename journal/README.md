@@ -169,6 +169,7 @@ To learn the design, begin with [custody](custody-by-state.md), [scheduling](sch
 - [A webhook that refuses one event](refused-webhooks.md)
 - [Applying a directory](apply.md)
 - [Each cluster's own values](own-values.md)
+- [Bringing a Compose project](compose.md)
 - [Alerts: found from the views, noted in the ledger](alerts.md)
 - [A logbook that comes unasked](logbook.md)
 - [Warnings at submission](warnings.md)

@@ -41,7 +41,8 @@ func (p *process) addRuntimes(ctx context.Context, config *agent.Config, depot *
 	config.Runtimes[spec.Process], config.Publish = processes, processes.Publish
 	gauge := p.newGauge(p.Peer().String())
 	gauge.AppData, config.Measure = processes.Path("data"), gauge.Read
-	config.Files = datafile.Open(processes.Path("data"), processes.Path("fetched"))
+	fetchable := datafile.Open(processes.Path("data"), processes.Path("fetched"))
+	config.Files, fetchable.Volumes = fetchable, processes.Path("volumes")
 	crates := p.newCrateDepot(depot)
 	config.Crates, config.Boxes = crates.store(), boxdir.Dir{Context: ctx, Loop: p.loop, Path: processes.Outbox, Crates: crates.open, Seen: &boxdir.Seen{Dir: p.dataPath("waiting")}}
 	if config.Runtimes[spec.Container], err = container.New(shared, processes); err != nil {

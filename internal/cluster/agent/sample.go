@@ -106,7 +106,7 @@ func (s *slot) footing() (footing logbook.Footing) {
 	if parent, ok := as[Parent](s.instance.runtime); ok {
 		footing.Root = parent.Root(s.instance.id)
 	}
-	for _, volume := range s.instance.version.Spec.Volumes {
+	for _, volume := range spec.HostVolumes(s.instance.version.Spec) {
 		if !volume.ReadOnly {
 			footing.Volumes = append(footing.Volumes, volume.Source())
 		}

@@ -15,5 +15,5 @@ func Overlaps(old, next *Version) bool {
 		return false
 	}
 	sameOwner := old.Spec.Runtime == next.Spec.Runtime && old.Spec.User == next.Spec.User
-	return sameOwner && !old.Spec.Stateful && old.Spec.Port == 0
+	return sameOwner && !old.Spec.Stateful && old.Spec.Port == 0 && len(old.Spec.Publish) == 0
 }

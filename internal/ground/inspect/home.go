@@ -3,7 +3,9 @@ package inspect
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"path"
+	"slices"
 	"strings"
 
 	"lodestar/internal/content/filetree"
@@ -14,7 +16,7 @@ import (
 
 // Home is checkHome for a release that has been found sound before.
 func Home(app spec.App, manifest *release.Manifest, chunks release.Source, layers image.Memory) error {
-	images, _ := image.Check(filetree.Release(manifest, chunks), app.Command, layers) // damage is no fault of the settings
+	images, _ := image.Check(filetree.Release(manifest, chunks), slices.Concat(app.Command, app.Args), layers) // damage is no fault of the settings
 	return checkHome(app, images)
 }
 
@@ -50,10 +52,8 @@ func homeIn(found *image.Image, app spec.App) (home string) {
 // isKept is true too of the homes that stand for none, where a write fails.
 func isKept(home string, found *image.Image, app spec.App) bool {
 	under := func(dir string) bool { return strings.HasPrefix(path.Clean(home)+"/", path.Join("/", dir)+"/") }
-	for volume := range found.Config.Config.Volumes {
-		if under(volume) {
-			return true
-		}
+	if slices.ContainsFunc(slices.AppendSeq(spec.OwnVolumes(app), maps.Keys(found.Config.Config.Volumes)), under) {
+		return true
 	}
 	none := home == "/nonexistent" || home == "/dev/null"
 	return none || under(spec.ContainerData) || app.HasVolumeAt(home)

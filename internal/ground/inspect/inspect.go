@@ -6,6 +6,7 @@ package inspect
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"lodestar/internal/content/filetree"
 	"lodestar/internal/content/image"
@@ -26,7 +27,7 @@ func Release(app spec.App, manifest *release.Manifest, chunks release.Source, la
 	case spec.Process:
 		return append(noteBytecode(manifest, chunks), noteSetID(manifest)...), checkCommands(app, manifest, chunks)
 	case spec.Container:
-		images, err := image.Check(filetree.Release(manifest, chunks), app.Command, layers)
+		images, err := image.Check(filetree.Release(manifest, chunks), slices.Concat(app.Command, app.Args), layers)
 		notes, unmeant := checkImagePointers(images)
 		return append(noteImages(app, images), notes...), cmp.Or(err, checkHome(app, images), unmeant)
 	case spec.Kubernetes:

@@ -58,7 +58,7 @@ func isOfSystem(name string) bool {
 }
 
 func (o origin) isInVolume(name string) bool {
-	return slices.ContainsFunc(o.app.Volumes, func(volume spec.Volume) bool { return isUnder(name, volume.Source()) })
+	return slices.ContainsFunc(spec.HostVolumes(o.app), func(volume spec.Volume) bool { return isUnder(name, volume.Source()) })
 }
 
 // isBuilders reports whether an absolute path is in the artifact's own directory, or in a person's.

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 
@@ -85,7 +86,7 @@ func (u *update) oneOffTargets(request message.Request) (clusters []string, refu
 		return clusters, checkBreak(*u.Caller, request.App, clusters)
 	}
 	if request.Action == message.Fetch {
-		return clusters, checkFetch(u, clusters)
+		return clusters, cmp.Or(checkFetchesVolumes(u, request, clusters), checkFetch(u, clusters))
 	}
 	return clusters, nil
 }

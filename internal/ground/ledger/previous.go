@@ -168,3 +168,13 @@ func checkSize(fleet *Fleet, cluster string, size int64) *api.Error {
 	}
 	return nil
 }
+
+// checkFetchesVolumes refuses a container's path, which release 3.1 would look for in the data directory.
+func checkFetchesVolumes(u *update, request message.Request, clusters []string) *api.Error {
+	for _, name := range clusters {
+		if has := u.fleet.Level(name); strings.HasPrefix(request.Path, "/") && has < level.Fourth {
+			return api.Errorf(api.Conflict, "a path in a container needs level %v, and %s has level %v; upgrade it, and run `lodestar levels raise %[2]s`", level.Fourth, name, has)
+		}
+	}
+	return nil
+}

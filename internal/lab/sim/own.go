@@ -30,6 +30,15 @@ func addOwnValues(submission *api.Submission, deploy *usage.Given, clusters []sp
 	if !deploy.Settings.Own {
 		return
 	}
+	if app := &submission.Spec; app.Runtime == spec.Container { // as a converted Compose project has
+		app.WorkingDir, app.Hosts = "/srv", map[string]string{"plc": "127.0.0.7"}
+		if app.Stateful {
+			app.Volumes = append(app.Volumes, spec.Volume{Path: "/data"})
+		}
+		if app.Port != 0 {
+			app.Publish = []spec.Publication{{Port: 8000 + app.Port, To: app.Port}}
+		}
+	}
 	submission.ClusterSecrets = spec.ClusterSecrets{}
 	for _, cluster := range clusters {
 		submission.ClusterSecrets[cluster.Name] = spec.Secrets{play.SecretEnv: secretOn(deploy, cluster.Name)}

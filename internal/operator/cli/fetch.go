@@ -21,7 +21,7 @@ func init() { register(newFetch) }
 func newFetch(term *terminal) *cobra.Command {
 	oneOff := api.OneOff{Action: message.Fetch.String()}
 	var machine int
-	command := appCommand("fetch APP (--cluster a,b | -l key=value) PATH --out DIR", "Bring a file of an app's data directory to the ground")
+	command := appCommand("fetch APP (--cluster a,b | -l key=value) PATH --out DIR", "Bring a file of an app's data directory, or of a container's volume, to the ground")
 	command.Args = cobra.ExactArgs(2)
 	bindTargets(command, &oneOff.Targets)
 	command.Flags().IntVar(&machine, "machine", 0, "this machine's copy (default the one changed last)")

@@ -87,13 +87,17 @@ var appKeys = map[string]string{
 	"spec.user": "Who a container runs as: `NAME`, `UID` or `USER:GROUP`.\n\n" +
 		"By default it is the image's user, but `nobody`, or the agent's `appUser`, in place of root. Write `root` for root: another name for user 0 is refused. " +
 		"If the user changes, the old instance is without its data directory while a hook runs.",
-	"spec.team": "Teams share each window equally, urgent work apart from the rest.\n\nApps with none count as one team.",
+	"spec.args":       "In place of `command`: a list that replaces an image's command, and follows its entrypoint.",
+	"spec.workingDir": "A container's directory, in place of its image's.",
+	"spec.hosts":      "Further names for a container, each for an IP address, or for an app under `needs` or `discover`.",
+	"spec.publish":    "Such as `[{port: 8080, to: 80}]`: further numbers for a container's TCP ports, on every IPv4 address of its machine, or on one `address`.",
+	"spec.team":       "Teams share each window equally, urgent work apart from the rest.\n\nApps with none count as one team.",
 	"spec.files": "Configuration files by name, each `{text: TEXT}` or `{file: PATH}`.\n\n" +
 		"They are UTF-8, and count towards the spec's 32 KiB. Each start gets its own read-only copies, which are executable if they begin with `#!`. In a container, one with an absolute name also appears at that path.",
 	"spec.stop.signal": "What asks an instance to end; default the image's, or `SIGTERM`.\n\n" +
 		"It goes to a process's group, and to each process whose parent has exited. In a container it goes to process 1 alone, which ignores a signal that it has no handler for.",
 	"spec.stop.grace": "The time until `SIGKILL`, up to `1h`; default `10s`.\n\nThe lab does not speed this up.",
-	"spec.volumes": "Directories of the machine, each `{host: PATH}`, with `readOnly` and a container's `path`.\n\n" +
+	"spec.volumes": "Directories of the machine, each `{host: PATH}`, with `readOnly` and a container's `path`. With only a `path`, a stateful container keeps a directory of its own there.\n\n" +
 		"A machine that lacks one is passed over. The instance joins the group that owns it, unless that is root's. " +
 		"An empty directory of root's is given to the app's user, with a group of its own through which other apps that name it can write. No other owner changes. A machine where another app has closed it is passed over. " +
 		"Under a root agent, a process sees later mounts only if the machine's are shared, as systemd makes them.",

@@ -45,6 +45,12 @@ type App struct {
 	Sealed map[string][]byte `cbor:"15,keyasint,omitempty" yaml:"-" json:"-"`
 	// User is who a container runs as, in place of its image's user.
 	User string `cbor:"20,keyasint,omitempty" yaml:"user" json:"user,omitempty"`
+	// Args replace an image's command and keep its entrypoint. WorkingDir replaces its directory.
+	Args       []string `cbor:"620,keyasint,omitempty" yaml:"args" json:"args,omitempty"`
+	WorkingDir string   `cbor:"621,keyasint,omitempty" yaml:"workingDir" json:"workingDir,omitempty"`
+	// Hosts add to a container's HostNames.
+	Hosts   map[string]string `cbor:"622,keyasint,omitempty" yaml:"hosts" json:"hosts,omitempty"`
+	Publish []Publication     `cbor:"623,keyasint,omitempty" yaml:"publish" json:"publish,omitempty"`
 	// Team is whose share of a window the app's releases take.
 	Team string `cbor:"21,keyasint,omitempty" yaml:"team" json:"team,omitempty"`
 	// Files are configuration files, by their names.

@@ -37,7 +37,7 @@ func (a App) Validate() error {
 	if a.Team != "" && CheckAppName(a.Team) != nil {
 		return yamlfile.Field("spec.team", "%q must be a short name of lower-case letters, digits and hyphens", a.Team)
 	}
-	for _, check := range []func() error{a.checkOnlyFiles, a.checkUses, a.checkJob, a.checkCommands, a.checkRuntime, a.checkEnv, a.checkRollout, a.checkPlacement, a.checkFiles, a.checkStop, a.checkHost, a.checkMetrics, a.checkOutbox, a.checkRestore, a.checkOverrides} {
+	for _, check := range []func() error{a.checkOnlyFiles, a.checkUses, a.checkJob, a.checkCommands, a.checkRuntime, a.checkEnv, a.checkRollout, a.checkPlacement, a.checkFiles, a.checkStop, a.checkHost, func() error { return checkContainer(a) }, a.checkMetrics, a.checkOutbox, a.checkRestore, a.checkOverrides} {
 		if err := check(); err != nil {
 			return err
 		}
@@ -124,12 +124,20 @@ var reservedEnv = []string{
 	"LODESTAR_DATA", "LODESTAR_PREVIOUS_RELEASE", "LODESTAR_ROLLBACK", "LODESTAR_REPLICA", "LODESTAR_SERVICES", "LODESTAR_INSTANCE",
 }
 
-func checkEnvName(path, name string) error {
+// CheckVariable refuses a name that an app may not set.
+func CheckVariable(name string) error {
 	if !envName.MatchString(name) {
-		return yamlfile.Field(path, "a variable's name has letters, digits, dots and underscores, and starts with a letter or an underscore")
+		return errors.New("a variable's name has letters, digits, dots and underscores, and starts with a letter or an underscore")
 	}
 	if slices.Contains(reservedEnv, name) {
-		return yamlfile.Field(path, "Lodestar sets this variable itself")
+		return errors.New("Lodestar sets this variable itself") //nolint:staticcheck // it is a name
+	}
+	return nil
+}
+
+func checkEnvName(path, name string) error {
+	if err := CheckVariable(name); err != nil {
+		return yamlfile.Field(path, "%v", err)
 	}
 	return nil
 }

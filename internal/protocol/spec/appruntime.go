@@ -34,7 +34,7 @@ func (a App) Privilege() string {
 		return "a kubernetes app has all the rights of the agents' kubeconfig"
 	case a.AsksForRoot():
 		return "a container's root is its machine's root"
-	case len(a.Volumes) > 0:
+	case len(HostVolumes(a)) > 0:
 		return "a volume can be any of its machine's files"
 	case len(a.Devices) > 0, slices.ContainsFunc(a.Overrides, func(o Override) bool { return len(o.Devices) > 0 }):
 		return "a device can be its machine's disk"

@@ -22,7 +22,7 @@ func (a App) AwaitsAddress(other string) bool {
 	if !slices.Contains(a.Addressed(), other) || a.Runtime == Kubernetes || a.Env[variable] != "" || a.Sealed[variable] != nil {
 		return false
 	}
-	texts := slices.AppendSeq(slices.Concat(a.Command, a.Hooks.BeforeRollout, a.Health.Exec, a.Restore.Command), maps.Values(a.Env))
+	texts := slices.AppendSeq(slices.Concat(a.Command, a.Args, a.Hooks.BeforeRollout, a.Health.Exec, a.Restore.Command), maps.Values(a.Env))
 	for _, file := range a.Files {
 		texts = append(texts, file.Text)
 	}

@@ -53,6 +53,18 @@ func readFiles(appFile, field string, files map[string]File) error {
 	return nil
 }
 
+// ReadFile reads one that could be among an app's Files.
+func ReadFile(path string) (File, error) {
+	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
+		return File{}, errors.New("it is not a regular file")
+	}
+	text, err := readText(path)
+	if err == nil && (!utf8.ValidString(text) || hasNUL(text)) {
+		err = errors.New("it is not UTF-8 text; put it in the artifact")
+	}
+	return File{Text: text}, err
+}
+
 func readText(path string) (string, error) {
 	file, err := os.Open(path)
 	if err != nil {

@@ -53,9 +53,9 @@ func ParseSignal(text string) (unix.Signal, error) {
 // ContainerData is where a container finds its app's data directory.
 const ContainerData = "/lodestar/data"
 
-// Volume gives an instance a file or directory of its machine.
+// Volume gives an instance a file or directory of its machine. With no Host, it is a directory of the app's own.
 type Volume struct {
-	Host string `cbor:"1,keyasint,omitempty" yaml:"host" json:"host"`
+	Host string `cbor:"1,keyasint,omitempty" yaml:"host" json:"host,omitempty"`
 	// Path is where the instance finds it. It is empty for the same as Host.
 	Path string `cbor:"2,keyasint,omitempty" yaml:"path"     json:"path,omitempty"`
 	// ReadOnly keeps the machine's files from the app's mistakes. It is off, as in Docker and Kubernetes, so that
@@ -70,9 +70,9 @@ func (v Volume) Source() string { return path.Clean(v.Host) }
 // Target is where the instance finds the volume.
 func (v Volume) Target() string { return path.Clean(cmp.Or(v.Path, v.Host)) }
 
-// HasVolumeAt reports whether a path in a container lies in one of the app's volumes.
+// HasVolumeAt reports whether a path in a container lies in one of the app's HostVolumes.
 func (a App) HasVolumeAt(name string) bool {
-	return slices.ContainsFunc(a.Volumes, func(v Volume) bool { return strings.HasPrefix(path.Join("/", name)+"/", v.Target()+"/") })
+	return slices.ContainsFunc(HostVolumes(a), func(v Volume) bool { return strings.HasPrefix(path.Join("/", name)+"/", v.Target()+"/") })
 }
 
 // capabilities are Linux's, in the order of their numbers.
@@ -114,8 +114,11 @@ func (a App) checkHost() error {
 	for i, volume := range a.Volumes {
 		field := fmt.Sprintf("spec.volumes[%d]", i)
 		_, isFile := a.Files[volume.Target()]
+		if err := checkOwnVolume(a, field, volume); err != nil && volume.isOwn() {
+			return err
+		}
 		switch {
-		case volume.Source() != "/" && !isPlainPath(volume.Source()):
+		case !volume.isOwn() && volume.Source() != "/" && !isPlainPath(volume.Source()):
 			return yamlfile.Field(field+".host", "expected an absolute path on the machine, such as /mnt/archive, not %q", volume.Host)
 		case !isPlainPath(volume.Target()) || isLodestars(volume.Target()):
 			return yamlfile.Field(field+".path", "expected an absolute path outside /lodestar, such as /archive, not %q", volume.Target())

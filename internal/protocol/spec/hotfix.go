@@ -62,6 +62,7 @@ func (a App) Onto(old App) (App, bool) {
 		a.Derived.FillsEnv = a.Derived.FillsEnv || old.Derived.FillsEnv
 	}
 	a.Command, a.Hooks, a.Health, a.Stop.Signal, a.Needs = old.Command, old.Hooks, old.Health, old.Stop.Signal, old.Needs
+	a.Args, a.WorkingDir = old.Args, old.WorkingDir
 	a.Uses, a.Used, a.Stamp, a.Restore = old.Uses, old.Used, old.Stamp, old.Restore
 	a.Metrics, a.Rollout.FailIf, a.Derived.Foreign = old.Metrics, old.Rollout.FailIf, old.Derived.Foreign
 	a.Derived.HasClaims, a.Derived.Adapts = old.Derived.HasClaims, a.Derived.Adapts || old.Derived.Adapts

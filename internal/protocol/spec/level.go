@@ -49,6 +49,9 @@ func (a App) Level() (needed level.Level, field string) {
 	if !slices.Contains([]Runtime{"", Process, Container, Kubernetes, Self, OnlyFiles}, a.Runtime) {
 		return level.Top, "spec.runtime"
 	}
+	if len(OwnVolumes(a)) > 0 {
+		return level.Top, "a volume with no host"
+	}
 	if field := laterField(reflect.ValueOf(a), "spec", upgradeFields, previousFields); field != "" {
 		return level.Top, field
 	}

@@ -36,7 +36,7 @@ func (a App) referrers() (all []referrer) {
 	for i, override := range a.Overrides {
 		ofFiles(fmt.Sprintf("spec.overrides[%d].files.", i), override.Files)
 	}
-	commands := map[string][]string{"spec.command": a.Command, "spec.hooks.beforeRollout": a.Hooks.BeforeRollout, "spec.health.exec": a.Health.Exec, "spec.restore.command": a.Restore.Command}
+	commands := map[string][]string{"spec.command": a.Command, "spec.args": a.Args, "spec.hooks.beforeRollout": a.Hooks.BeforeRollout, "spec.health.exec": a.Health.Exec, "spec.restore.command": a.Restore.Command}
 	for _, field := range slices.Sorted(maps.Keys(commands)) {
 		all = append(all, referrer{field: field, text: strings.Join(commands[field], " ")})
 	}

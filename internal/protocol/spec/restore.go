@@ -41,7 +41,7 @@ func (r Restore) Limit() Duration { return cmp.Or(r.Timeout, usualRestoreTimeout
 // RestoresUnasked reports whether the app has a restore that may follow a loss with no person's word. A
 // volume that it can write may have outlived that loss, and the restore would put old data over it.
 func (a App) RestoresUnasked() bool {
-	return !a.Restore.IsZero() && !slices.ContainsFunc(a.Volumes, func(v Volume) bool { return !v.ReadOnly })
+	return !a.Restore.IsZero() && !slices.ContainsFunc(HostVolumes(a), func(v Volume) bool { return !v.ReadOnly })
 }
 
 func (a App) checkRestore() error {

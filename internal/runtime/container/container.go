@@ -45,6 +45,8 @@ type launcher struct {
 	// kept counts the installs that need each layer and have no link to it, under sweeping.
 	sweeping sync.Mutex
 	kept     map[string]int
+	hosts    hosts
+	owners   owners
 }
 
 // New returns the container runtime, beside the process runtime that config
@@ -63,6 +65,7 @@ func New(config process.Config, processes *process.Runtime) (_ *process.Runtime,
 	l.Parts, l.OnDiscard = layersOf, l.sweepLayers
 	l.sweepLayers()
 	l.Sweep(l.Own("bundles"), l.Clean)
+	l.hosts.bundles, l.hosts.addresses, processes.FollowAddresses = l.Own("bundles"), processes.Addresses, l.hosts.follow
 	return processes.Sibling(l.Tree, l)
 }
 
@@ -95,6 +98,7 @@ func (l *launcher) Plan(launch process.Launch) (process.Plan, error) {
 	if err != nil {
 		return process.Plan{}, err
 	}
+	image.config = asGiven(image.config, launch.Spec)
 	config := image.config
 	var runAs user
 	var volumes []imageVolume
@@ -125,14 +129,15 @@ func (l *launcher) Plan(launch process.Launch) (process.Plan, error) {
 	plan.Start = func(cmd *exec.Cmd) error {
 		err := l.WithRoom(func() error {
 			// Any user of the container may read its files, and no other can reach them.
-			return errors.Join(l.writeBundle(launch.ID, description), l.noteInUse(launch), launch.WriteConfig(environment(launch, config, runAs), 0o444, -1, -1))
+			return errors.Join(l.writeBundle(launch.ID, description), l.hosts.begin(launch), l.noteInUse(launch), launch.WriteConfig(environment(launch, config, runAs), 0o444, -1, -1))
 		})
 		if err := errors.Join(err, l.seedVolumes(launch, image, volumes, runAs), l.tendStubs(launch, volumes)); err != nil {
 			return err
 		}
+		l.noteMounted(launch, volumes)
 		return shim.OnDoomedThread(func() error {
 			bundle := l.bundle(launch.ID)
-			if err := cmp.Or(image.mount(filepath.Join(bundle, bundleRoot), filepath.Join(bundle, "upper"), filepath.Join(bundle, "work")), unix.Chdir(bundle)); err != nil {
+			if err := cmp.Or(l.mountRoot(image, bundle, runAs), unix.Chdir(bundle)); err != nil {
 				return err
 			}
 			if err := launch.MountData(); err != nil {
@@ -143,7 +148,7 @@ func (l *launcher) Plan(launch process.Launch) (process.Plan, error) {
 					return err
 				}
 			}
-			if err := pinVolumes(l.bundle(launch.ID), launch.Spec.Volumes); err != nil {
+			if err := pinVolumes(l.bundle(launch.ID), spec.HostVolumes(launch.Spec)); err != nil {
 				return err
 			}
 			return cmd.Start()

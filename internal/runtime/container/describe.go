@@ -3,6 +3,7 @@ package container
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"os"
 	"path"
 	"runtime"
@@ -45,6 +46,17 @@ func inside(launch process.Launch) process.Launch {
 	return launch
 }
 
+// asGiven is an image's configuration with what the spec adds or replaces.
+func asGiven(config oci.ImageConfig, app spec.App) oci.ImageConfig {
+	config.WorkingDir, config.Volumes = cmp.Or(app.WorkingDir, config.WorkingDir), maps.Collect(maps.All(config.Volumes))
+	for _, target := range spec.OwnVolumes(app) {
+		if !declares(config, target) {
+			config.Volumes[target] = struct{}{}
+		}
+	}
+	return config
+}
+
 func environment(launch process.Launch, config oci.ImageConfig, runAs user) map[string]string {
 	host, _ := os.Hostname() // it fails on no running system
 	defaults := map[string]string{"PATH": defaultPath, "HOME": cmp.Or(runAs.home, dataMount), "HOSTNAME": host}
@@ -59,6 +71,9 @@ func environment(launch process.Launch, config oci.ImageConfig, runAs user) map[
 // describe writes runc's configuration for a launch.
 func describe(launch process.Launch, config oci.ImageConfig, runAs user, volumes []imageVolume) (*specs.Spec, error) {
 	env := environment(launch, config, runAs)
+	if len(launch.Spec.Args) > 0 {
+		config.Cmd = launch.Expand(launch.Spec.Args, env)
+	}
 	args, err := image.Command(config, launch.Expand(launch.Command(), env))
 	if err != nil {
 		return nil, err

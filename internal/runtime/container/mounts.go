@@ -34,7 +34,9 @@ func mounts(launch process.Launch, volumes []imageVolume) []specs.Mount {
 		mount("bind", launch.Services, servicesMount, "bind,nosuid,nodev,ro"),
 	}
 	for _, file := range []string{"/etc/hosts", "/etc/hostname", "/etc/resolv.conf"} {
-		if _, err := os.Stat(file); err == nil {
+		if file == "/etc/hosts" && len(spec.HostNames(launch.Spec)) > 0 {
+			list = append(list, mount("bind", hostsFile, file, "bind,ro"))
+		} else if _, err := os.Stat(file); err == nil {
 			list = append(list, mount("bind", file, file, "bind,ro"))
 		}
 	}
@@ -49,7 +51,7 @@ func appMounts(launch process.Launch, volumes []imageVolume) (list []specs.Mount
 	for _, volume := range volumes {
 		list = append(list, mount("bind", volume.source(), volume.target, "bind,nosuid,nodev"))
 	}
-	for i, volume := range launch.Spec.Volumes {
+	for i, volume := range spec.HostVolumes(launch.Spec) {
 		options := "rbind,nosuid"
 		if volume.ReadOnly {
 			options += ",ro"

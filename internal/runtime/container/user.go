@@ -22,12 +22,15 @@ type user struct {
 	groups   []uint32
 	// home is empty if the image has none for it.
 	home string
+	// forRoot is set for the fallback, which runs an image that expects to be root.
+	forRoot bool
 }
 
 // chooseUser prefers the spec's user to the image's. Only the spec can choose
 // root, and only in a way that the ground can see.
 func chooseUser(root string, app spec.App, inImage string, fallback user) (user, error) {
 	name := cmp.Or(app.User, inImage)
+	fallback.forRoot = true
 	if name == "" {
 		return fallback, nil
 	}

@@ -21,6 +21,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"lodestar/internal/platform/disk/files"
+	"lodestar/internal/runtime/datafile"
 	"lodestar/internal/runtime/hostpath"
 	"lodestar/internal/runtime/process"
 )
@@ -56,6 +57,18 @@ func (l *launcher) imageVolumes(launch process.Launch, config oci.ImageConfig, r
 		return all, err
 	}
 	return volumes, nil
+}
+
+// noteMounted tells a fetch where the app's volumes are.
+func (l *launcher) noteMounted(launch process.Launch, volumes []imageVolume) {
+	if !launch.Spec.Stateful {
+		return
+	}
+	var mounted []datafile.Volume
+	for _, volume := range volumes {
+		mounted = append(mounted, datafile.Volume{Target: volume.target, Dir: filepath.Base(volume.dir), Inner: volume.inner})
+	}
+	l.Warn("cannot note a container's volumes", datafile.NoteVolumes(l.Path("volumes", launch.App), mounted))
 }
 
 func declares(config oci.ImageConfig, target string) bool {

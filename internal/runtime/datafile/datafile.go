@@ -1,4 +1,4 @@
-// Package datafile reads a file of an app's data directory, and keeps a snapshot
+// Package datafile reads a file of an app's data directory or volumes, and keeps a snapshot
 // of it while it goes to the ground. It changes nothing in that directory.
 package datafile
 
@@ -12,13 +12,14 @@ import (
 	"syscall"
 
 	"lodestar/internal/protocol/message"
-	"lodestar/internal/protocol/spec"
 )
 
 var errTooLarge = fmt.Errorf("it is over the limit of %d GiB", message.MaxFile>>30)
 
 // Dir is a machine's data directories and snapshots. Its methods block.
 type Dir struct {
+	// Volumes holds a directory for each app whose container keeps any.
+	Volumes         string
 	data, snapshots string
 	// taking is held while a snapshot is made, so that a second leader waits for the first one's.
 	taking sync.Mutex
@@ -43,12 +44,16 @@ func (d *Dir) Modified(app, path string) (int64, error) {
 // open follows no link out of the app's directory, since the agent may read
 // what the app may not. Nor does it wait on a named pipe.
 func (d *Dir) open(app, path string) (*os.File, os.FileInfo, error) {
-	root, err := os.OpenRoot(filepath.Join(d.data, app))
+	found, path, err := d.find(app, path)
+	if err != nil {
+		return nil, nil, err
+	}
+	root, err := os.OpenRoot(found.dir)
 	if err != nil {
 		return nil, nil, cause(err)
 	}
 	defer root.Close()
-	if path, err = followLinks(root, path); err != nil {
+	if path, err = followLinks(root, found, path); err != nil {
 		return nil, nil, err
 	}
 	file, err := root.OpenFile(path, os.O_RDONLY|syscall.O_NONBLOCK, 0)
@@ -67,7 +72,7 @@ func (d *Dir) open(app, path string) (*os.File, os.FileInfo, error) {
 
 // followLinks replaces each link on a path by its target. os.Root refuses every absolute
 // link, even one into the directory itself, as a process or a container names that.
-func followLinks(root *os.Root, path string) (string, error) {
+func followLinks(root *os.Root, found place, path string) (string, error) {
 	const mostLinks = 40
 	reached, rest := ".", strings.Split(path, "/")
 	for links := 0; len(rest) > 0; {
@@ -85,7 +90,7 @@ func followLinks(root *os.Root, path string) (string, error) {
 		if filepath.IsAbs(target) {
 			within, ok := strings.CutPrefix(target+"/", root.Name()+"/")
 			if !ok {
-				within, ok = strings.CutPrefix(target+"/", spec.ContainerData+"/")
+				within, ok = found.within(target)
 			}
 			if !ok {
 				return "", errors.New("a link on its path escapes from the data directory")

@@ -43,6 +43,8 @@ type Port struct {
 	Service
 	// Address is its host:port.
 	Address string
+	// To is set for one that Publish took, which has no Service and no UDP.
+	To int `json:",omitempty"`
 	// Files are its TCP listener and its UDP socket.
 	Files []*os.File `json:"-"`
 }
@@ -93,7 +95,7 @@ func Hand(cmd *exec.Cmd, ports []Port) {
 	for _, port := range ports {
 		cmd.ExtraFiles = append(cmd.ExtraFiles, port.Files...)
 	}
-	task, _ := json.Marshal(ports) // it has only strings
+	task, _ := json.Marshal(ports) // it has only strings and numbers
 	shim.GiveErrand(cmd, string(task))
 }
 
@@ -103,10 +105,17 @@ func begin(task string) (finish shim.Finish, err error) {
 	if err := json.Unmarshal([]byte(task), &ports); err != nil {
 		return nil, err
 	}
-	forwarders := make([]*Forwarder, len(ports))
+	forwarders, next := make([]interface{ Close(context.Context) error }, len(ports)), uintptr(firstFile)
 	for i, port := range ports {
-		port.Files = []*os.File{os.NewFile(uintptr(firstFile+2*i), port.Address), os.NewFile(uintptr(firstFile+2*i+1), port.Address)}
-		if forwarders[i], err = Serve(port); err != nil {
+		if port.To != 0 {
+			port.Files = []*os.File{os.NewFile(next, port.Address)}
+			forwarders[i], err = servePublished(port)
+		} else {
+			port.Files = []*os.File{os.NewFile(next, port.Address), os.NewFile(next+1, port.Address)}
+			forwarders[i], err = Serve(port)
+		}
+		next += uintptr(len(port.Files))
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -29,7 +29,7 @@ func (w writers) note(app string, wanted spec.App, uid int) error {
 	if err := os.MkdirAll(string(w), 0o700); err != nil {
 		return err
 	}
-	for _, volume := range wanted.Volumes {
+	for _, volume := range spec.HostVolumes(wanted) {
 		if volume.ReadOnly || uid <= 0 {
 			continue
 		}

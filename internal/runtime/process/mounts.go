@@ -41,7 +41,7 @@ func (n *native) mount(launch Launch) error {
 			}
 		}
 	}
-	return tunnel(n.barrier, n.Path(), launch.Spec.Volumes)
+	return tunnel(n.barrier, n.Path(), spec.HostVolumes(launch.Spec))
 }
 
 // outermostBarrier is the first directory on the way to dir that a user may

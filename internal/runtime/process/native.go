@@ -18,6 +18,7 @@ import (
 	"lodestar/internal/content/digest"
 	"lodestar/internal/content/release"
 	"lodestar/internal/platform/sorted"
+	"lodestar/internal/protocol/spec"
 	"lodestar/internal/runtime/landlock"
 	"lodestar/internal/runtime/shim"
 )
@@ -260,7 +261,7 @@ func (n *native) rules(launch Launch) *landlock.Rules {
 		rules.Own = append(rules.Own, launch.Outbox)
 	}
 	rules.Shown = append(rules.Shown, sorted.Values(launch.Used)...)
-	for _, volume := range launch.Spec.Volumes {
+	for _, volume := range spec.HostVolumes(launch.Spec) {
 		rules.Volumes = append(rules.Volumes, landlock.Volume{Path: volume.Source(), ReadOnly: volume.ReadOnly})
 	}
 	return rules

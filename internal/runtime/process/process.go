@@ -46,6 +46,8 @@ type Config struct {
 
 // Runtime is the process runtime.
 type Runtime struct {
+	// FollowAddresses, if it is set, is called off the loop after each Publish.
+	FollowAddresses func() error
 	*appdir.Tree
 	// used has the Files that apps use. Siblings share it.
 	used      *appdir.Tree

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"lodestar/internal/platform/procs"
+	"lodestar/internal/protocol/spec"
 	"lodestar/internal/runtime/hostpath"
 )
 
@@ -24,7 +25,7 @@ func protectVolumes(launch Launch, own string) error {
 		return err
 	}
 	readOnly := map[string]bool{own: false}
-	for _, volume := range launch.Spec.Volumes {
+	for _, volume := range spec.HostVolumes(launch.Spec) {
 		source, err := hostpath.Open(volume.Source())
 		if err != nil {
 			return err

@@ -12,6 +12,7 @@ import (
 
 	"lodestar/internal/cluster/agent"
 	"lodestar/internal/platform/disk/files"
+	"lodestar/internal/protocol/spec"
 )
 
 var _ agent.Restorer = (*Runtime)(nil)
@@ -45,7 +46,7 @@ func (in *instance) finishRestore() (problem string) {
 		return "it ended while no agent was running, as in a shutdown, so it may have been cut short"
 	}
 	err := in.data().sync()
-	for _, volume := range in.Instance.Spec.Volumes {
+	for _, volume := range spec.HostVolumes(in.Instance.Spec) {
 		if !volume.ReadOnly {
 			err = errors.Join(err, syncVolume(volume.Host))
 		}

@@ -2,6 +2,7 @@ package process
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"strings"
@@ -28,13 +29,27 @@ func (r *Runtime) Publish(service order.Service) {
 		text.WriteString(address + "\n")
 	}
 	r.Warn("cannot publish addresses", errors.Join(err, r.Replace(files.List, []byte(text.String()), 0o644)))
+	if follow := r.FollowAddresses; follow != nil {
+		r.workers.Go(func() { r.Warn("cannot update containers' names", follow()) })
+	}
+}
+
+// Addresses lists those of another app that its users may take: all of them if they stand in for each other, and otherwise the first.
+func (r *Runtime) Addresses(app string) []string {
+	files := r.service(app)
+	text, _ := os.ReadFile(files.List) // it has had none
+	listed := strings.Fields(string(text))
+	if _, err := os.Lstat(files.Spread); err != nil {
+		return listed[:min(1, len(listed))]
+	}
+	return listed
 }
 
 func (r *Runtime) service(app string) forward.Service {
 	return forward.Service{List: r.Path("services", app), Spread: r.Path("spread", app)}
 }
 
-// openForwards takes a port for each address that the permit gave. One that the app sets itself is left alone.
+// openForwards takes a port for each address that the permit gave, and each that the app publishes. One that the app sets itself is left alone.
 func (in *instance) openForwards() (ports []forward.Port, err error) {
 	app := in.Instance.Spec
 	for _, name := range app.Addressed() {
@@ -51,6 +66,16 @@ func (in *instance) openForwards() (ports []forward.Port, err error) {
 			in.Forwards = map[string]string{}
 		}
 		ports, in.Forwards[variable] = append(ports, port), port.Address
+	}
+	for _, published := range app.Publish {
+		if in.Instance.Hook { // the instance that still serves has the port
+			break
+		}
+		port, err := forward.Publish(published.Address, published.Port, published.To)
+		if err != nil {
+			return ports, fmt.Errorf("publishing port %d: %w", published.Port, err)
+		}
+		ports = append(ports, port)
 	}
 	return ports, nil
 }

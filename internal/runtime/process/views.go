@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"lodestar/internal/runtime/hostpath"
 	"lodestar/internal/runtime/shim"
 )
 
@@ -38,6 +39,21 @@ func openViews(dirs []string, owner, user account) (all views, err error) {
 		}
 	}
 	return all, nil
+}
+
+// AsOwner calls use while root's files in some directories seem a user's. The thread must have its own mounts.
+// It is false if this machine cannot show them so, or use fails.
+func AsOwner(dirs []string, uid int, use func() error) bool {
+	all, err := openViews(dirs, account{}, account{uid: uid})
+	if err != nil {
+		return false
+	}
+	defer all.close()
+	used := all.attach() == nil && use() == nil
+	for _, view := range all {
+		_ = unix.Unmount(hostpath.Of(view), unix.MNT_DETACH) // it was not attached
+	}
+	return used
 }
 
 // attach lays each over its directory. The thread must have its own mounts.

@@ -20,7 +20,7 @@ import (
 // lists their groups, by which its administrator shares them. Root's is left out.
 func (l Launch) HostGroups() (groups []uint32, err error) {
 	paths := l.DevicePaths()
-	for _, volume := range l.Spec.Volumes {
+	for _, volume := range spec.HostVolumes(l.Spec) {
 		paths = append(paths, volume.Source())
 	}
 	for _, path := range paths {
@@ -48,7 +48,7 @@ func volumeGroup(path string) int {
 // and lets later apps write there through a group. It comes before HostGroups, which finds
 // that group. Whatever an administrator has set up keeps its owners.
 func (l Launch) ProvideVolumes(uid, gid int) error {
-	for _, volume := range l.Spec.Volumes {
+	for _, volume := range spec.HostVolumes(l.Spec) {
 		if uid < 0 || volume.ReadOnly {
 			continue
 		}
@@ -108,7 +108,7 @@ func (l Launch) provideVolume(path string, uid, gid int) error {
 // other apps could otherwise not write in the directories that this one makes there.
 func (l Launch) Umask() uint32 {
 	const shared = unix.S_ISGID | unix.S_IWGRP
-	for _, volume := range l.Spec.Volumes {
+	for _, volume := range spec.HostVolumes(l.Spec) {
 		if stat, err := hostpath.Stat(volume.Source()); err == nil && !volume.ReadOnly && stat.Mode&shared == shared {
 			return 0o002
 		}

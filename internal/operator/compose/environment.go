@@ -1,0 +1,163 @@
+package compose
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"os"
+	"path"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/compose-spec/compose-go/v2/types"
+
+	"lodestar/internal/protocol/spec"
+)
+
+var (
+	secretName    = regexp.MustCompile(`(?i)PASSW|PASSPHRASE|SECRET|TOKEN|CREDENTIAL|APIKEY|(^|_)(PASS|KEY|SALT)($|_)|_PWD$`)
+	aboutSecret   = regexp.MustCompile(`(?i)_(FILE|PATH|DIR)$`)
+	urlPassword   = regexp.MustCompile(`://[^/@\s]*:[^/@\s]+@`)
+	notInVariable = regexp.MustCompile(`\W`)
+	// A command has only Lodestar's own variables filled in.
+	ownReference = regexp.MustCompile(`\$\((PORT|LODESTAR_(APP|CLUSTER|MACHINE|GENERATION|DATA|REPLICA|INSTANCE))\)`)
+	anyReference = regexp.MustCompile(`\$\([A-Za-z_][\w.]*\)`)
+)
+
+func escapeAll(command []string) (escaped []string) {
+	for _, argument := range command {
+		escaped = append(escaped, ownReference.ReplaceAllString(argument, "$$$0"))
+	}
+	return escaped
+}
+
+func namesSecret(variable string) bool {
+	return secretName.MatchString(variable) && !aboutSecret.MatchString(variable)
+}
+
+// holdsSecret reports whether a text has the value of a variable that looks like a secret, the service's or the project's.
+func (c *conversion) holdsSecret(text string, env types.Mapping) bool {
+	const shortest = 6 // a shorter one may be there by chance
+	for _, variables := range []types.Mapping{env, c.Environment} {
+		for name, value := range variables {
+			if len(value) >= shortest && strings.Contains(text, value) && namesSecret(name) {
+				return true
+			}
+		}
+	}
+	return urlPassword.MatchString(text)
+}
+
+// environment makes secrets of the variables that look like them, since viewers can read env, and app files are committed.
+func (c *conversion) environment() error {
+	given := take(&c.rest.Environment)
+	env := given.ToMapping()
+	var hidden []string
+	for _, name := range slices.Sorted(maps.Keys(given)) {
+		value, set := env[name]
+		switch key := "environment." + name; {
+		case !set:
+			c.note(key, "not kept: it has no value here")
+		case name == "PORT":
+			var err error
+			if c.app.Port, err = strconv.Atoi(value); err != nil {
+				c.note(key, "not kept: Lodestar sets it, to a number")
+			}
+		case spec.CheckVariable(name) != nil:
+			c.note(key, "not kept: %v", spec.CheckVariable(name))
+		case value != "" && (namesSecret(name) || c.holdsSecret(value, env)):
+			c.keepSecret(name, value)
+			hidden = append(hidden, name)
+		case anyReference.MatchString(value):
+			c.app.Env[name] = value
+			c.note(key, "%s is filled in, if the app has such a variable. Write $$ for the text itself", anyReference.FindString(value))
+		default:
+			c.app.Env[name] = value
+		}
+	}
+	if hidden != nil {
+		c.note("environment", "these look secret, and are kept in %s: %s", path.Join(secretsDir, c.file.Metadata.Name), strings.Join(hidden, ", "))
+	}
+	if c.holdsSecret(strings.Join(slices.Concat(c.app.Command, c.app.Args, c.app.Health.Exec), " "), env) {
+		c.note("command", "it or the health check has a secret's value, which viewers can read. Have a shell take it from a variable")
+	}
+	return nil
+}
+
+func (c *conversion) keepSecret(variable, value string) {
+	file := path.Join(secretsDir, c.file.Metadata.Name, variable)
+	c.file.Spec.Secrets[variable], c.file.Secrets[variable], c.result.secrets[file] = spec.SecretSource{File: file}, value, value
+}
+
+// secretFiles puts each of Compose's secrets in a file of the container's, by way of a variable.
+func (c *conversion) secretFiles() error {
+	for _, use := range take(&c.rest.Secrets) {
+		secret, key := c.Secrets[use.Source], "secrets."+use.Source
+		variable := "SECRET_" + strings.ToUpper(notInVariable.ReplaceAllString(use.Source, "_"))
+		source := spec.SecretSource{Env: secret.Environment}
+		if secret.Environment == "" && secret.File != "" {
+			source.File = c.written(secret.File)
+		}
+		if earlier, used := c.file.Spec.Secrets[variable]; used && earlier != source {
+			return fmt.Errorf("%s: another secret is the variable %s too; rename one", key, variable)
+		}
+		_, missing := os.Stat(c.local(secret.File))
+		switch {
+		case source == spec.SecretSource{}:
+			source.Env = variable
+			c.note(key, "it is external, so apply takes it from the variable %s", variable)
+		case source.Env != "":
+			c.note(key, "apply takes it from the variable %s, and reads no .env", source.Env)
+		case missing != nil && !spec.NamesCluster(secret.File):
+			c.note(key, "%s is not there, and apply needs it", secret.File)
+		}
+		c.file.Spec.Secrets[variable], c.file.Secrets[variable] = source, ""
+		c.app.Files[cleanPath(under("/run/secrets", cmp.Or(take(&use.Target), use.Source)))] = spec.File{Text: "$(" + variable + ")"}
+		c.note("secrets", "each is a variable too, and its file has no last line ending")
+		use.Source = ""
+		c.noteRest(key, use)
+	}
+	return nil
+}
+
+func under(dir, name string) string {
+	if path.IsAbs(name) {
+		return name
+	}
+	return path.Join(dir, name)
+}
+
+func (c *conversion) configs() error {
+	for _, use := range take(&c.rest.Configs) {
+		config, key := c.Configs[use.Source], "configs."+use.Source
+		target := cleanPath(under("/", cmp.Or(take(&use.Target), use.Source)))
+		switch {
+		case bool(config.External):
+			return fmt.Errorf("%s: it is external; give it a file", key)
+		case config.File != "":
+			if err := c.addFile(key, config.File, target); err != nil {
+				return err
+			}
+		default:
+			c.app.Files[target] = spec.File{Text: cmp.Or(config.Content, c.Environment[config.Environment])}
+			c.noteText(key, c.app.Files[target].Text)
+		}
+		use.Source = ""
+		c.noteRest(key, use)
+	}
+	return nil
+}
+
+// noteText looks at what goes in one of the app's files.
+func (c *conversion) noteText(key, text string) {
+	for _, found := range anyReference.FindAllString(text, -1) {
+		if name := strings.Trim(found, "$()"); name == strings.ToUpper(name) {
+			c.note(key, "%s in it is filled in, if the app has such a variable. Write $$ for the text itself", found)
+		}
+	}
+	if strings.Contains(text, "PRIVATE KEY-----") || c.holdsSecret(text, types.Mapping(c.file.Secrets)) {
+		c.note(key, "it seems to hold a secret, which viewers can read. Put that under secrets, and $(NAME) in its place")
+	}
+}

@@ -1,0 +1,61 @@
+package container
+
+import (
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"syscall"
+
+	"lodestar/internal/runtime/process"
+)
+
+// An image that was built to run as root writes wherever it likes, as nginx does in /run and /var/cache. The user
+// who runs it in root's place is therefore shown root's files as its own. That gives it nothing outside its writable layer.
+
+// owners remembers which layers have a file of the fallback user's.
+type owners struct{ byLayer sync.Map }
+
+// has takes a layer's directory, whose files never change.
+func (o *owners) has(layer string, uid uint32) bool {
+	if found, known := o.byLayer.Load(layer); known {
+		return found.(bool)
+	}
+	found := false
+	err := filepath.Walk(layer, func(_ string, info fs.FileInfo, err error) error {
+		if err == nil && info.Sys().(*syscall.Stat_t).Uid == uid {
+			found = true
+			return fs.SkipAll
+		}
+		return err
+	})
+	if err == nil {
+		o.byLayer.Store(layer, found)
+	}
+	return found || err != nil
+}
+
+// mountRoot mounts an instance's file system, on a doomed thread. Showing root's files as the user's takes Linux 5.19.
+// It would also show the user's as root's, so an image that has given that user any is left as it is.
+func (l *launcher) mountRoot(image unpacked, bundle string, runAs user) error {
+	upper := filepath.Join(bundle, "upper")
+	mount := func() error {
+		return image.mount(filepath.Join(bundle, bundleRoot), upper, filepath.Join(bundle, "work"))
+	}
+	if !runAs.forRoot {
+		return mount()
+	}
+	var layers []string
+	for _, link := range image.layers {
+		layer, err := filepath.EvalSymlinks(filepath.Join(image.dir, link))
+		if err != nil {
+			return err
+		}
+		layers = append(layers, layer)
+	}
+	if slices.ContainsFunc(layers, func(layer string) bool { return l.owners.has(layer, runAs.uid) }) || process.OwnMounts() != nil || !process.AsOwner(layers, int(runAs.uid), mount) {
+		return mount()
+	}
+	return os.Lchown(filepath.Join(bundle, bundleRoot), int(runAs.uid), -1)
+}
