@@ -67,6 +67,8 @@ type Submission struct {
 	Required bool       `json:"required,omitempty" cbor:"11,keyasint,omitempty"`
 	// Releases is for targets that run different ones. It names every target, and Release is then the first target's.
 	Releases map[string]digest.Sum `json:"releases,omitempty" cbor:"91,keyasint,omitempty"`
+	// OwnReleases says that each cluster has an artifact of its own, so that no target is another's canary.
+	OwnReleases bool `json:"ownReleases,omitempty" cbor:"620,keyasint,omitempty"`
 	// Version is a deploy's metadata.version, which is shown beside its release.
 	Version string `json:"version,omitempty" cbor:"90,keyasint,omitempty"`
 	// ReleaseOf takes the release of that generation, and Running the one that each

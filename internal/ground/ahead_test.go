@@ -80,9 +80,10 @@ func TestWhoIsSentACanarysReleaseAhead(t *testing.T) {
 		setup
 		want string
 	}{
-		"its other clusters":  {func(*trialRig, *api.Caller, *api.Submission) {}, "bc"},
-		"none if it says so":  {func(_ *trialRig, _ *api.Caller, d *api.Submission) { d.Spec.Rollout.SendAhead = spec.Never }, ""},
-		"not where it's gone": {func(r *trialRig, _ *api.Caller, _ *api.Submission) { r.Submit(lt.Act(api.Remove, "b")) }, "c"},
+		"its other clusters":                {func(*trialRig, *api.Caller, *api.Submission) {}, "bc"},
+		"none if it says so":                {func(_ *trialRig, _ *api.Caller, d *api.Submission) { d.Spec.Rollout.SendAhead = spec.Never }, ""},
+		"none if each has its own artifact": {func(_ *trialRig, _ *api.Caller, d *api.Submission) { d.OwnReleases = true }, ""},
+		"not where it's gone":               {func(r *trialRig, _ *api.Caller, _ *api.Submission) { r.Submit(lt.Act(api.Remove, "b")) }, "c"},
 		"only where the deployer may": {func(_ *trialRig, caller *api.Caller, _ *api.Submission) {
 			caller.Grants = []api.Grant{{Role: api.Deployer, Clusters: []string{"a", "b*"}}, {Role: api.Viewer}, {Role: api.Deployer, Apps: []string{"other"}}}
 		}, "b"},

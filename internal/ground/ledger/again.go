@@ -215,7 +215,8 @@ func (r repeater) submitOf(repeat *repeat) (Submit, bool) {
 	submit := Submit{
 		Submission: api.Submission{
 			Action: api.Deploy, App: repeat.app, Targets: api.Targets{Clusters: targets}, Waves: waves, Releases: map[string]digest.Sum{},
-			Version: origin.Version, Spec: origin.Spec, Required: origin.Required, Message: fmt.Sprintf("generation %d again, with its group", origin.Number),
+			Version: origin.Version, Spec: origin.Spec, Required: origin.Required, OwnReleases: len(origin.Reach) == 0,
+			Message: fmt.Sprintf("generation %d again, with its group", origin.Number),
 		},
 		Further: map[digest.Short]Measure{}, Fingerprints: origin.Fingerprints, OwnFingerprints: origin.OwnFingerprints, again: true,
 	}

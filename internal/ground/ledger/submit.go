@@ -114,6 +114,9 @@ func (l *Ledger) Draft(caller api.Caller, submit Submit, now int64) (Draft, *api
 		Fingerprints: submit.Fingerprints, Sources: submission.Sources, Reach: reachOf(caller, submission.App),
 		Change: submit.member.change, OwnFingerprints: submit.OwnFingerprints,
 	}}
+	if submission.OwnReleases {
+		draft.Generation.Reach = nil
+	}
 	if draft.Generation.Waves, refusal = l.fleet.draftWaves(submission.App, submission.Waves, clusters); refusal != nil {
 		return Draft{}, refusal
 	}

@@ -106,6 +106,11 @@ func (s artifactSources) of(cluster api.Cluster) (string, error) {
 // servesAll reports whether every cluster has the same source.
 func (s artifactSources) servesAll() bool { return s.one != "" && !spec.NamesCluster(s.one) }
 
+// namesCluster reports whether a cluster's name stands in its source's.
+func (s artifactSources) namesCluster() bool {
+	return spec.NamesCluster(s.one) || s.one == "" && slices.ContainsFunc(slices.Collect(maps.Values(s.byArchitecture)), spec.NamesCluster)
+}
+
 var errNoRole = api.Errorf(api.Forbidden, "you have no role on those clusters")
 
 func (s artifactSources) written(cluster api.Cluster) (string, error) {

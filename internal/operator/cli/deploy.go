@@ -173,6 +173,7 @@ func prepareDeploy(ctx context.Context, term *terminal, client *api.Client, subm
 	for _, note := range sources.notes {
 		fmt.Fprintln(term.err, note)
 	}
+	submission.OwnReleases = sources.namesCluster()
 	deploy := &preparedDeploy{sources: sources, artifactOpener: artifactOpener{ctx: ctx, term: term, client: client, submission: submission}}
 	if submission.Reuses() || !submission.Release.IsZero() {
 		return deploy, nil

@@ -134,7 +134,7 @@ func (d *preparedDeploy) sign(path string, key signingKey) error {
 }
 
 func (d *preparedDeploy) toSign() (signing.Claim, error) {
-	if d.sources.ownBuild != "" || spec.NamesCluster(d.sources.one) {
+	if d.sources.ownBuild != "" || d.sources.namesCluster() {
 		return d.treeToSign()
 	}
 	releases := []digest.Sum{d.submission.Release}
