@@ -114,6 +114,9 @@ func (l *Ledger) Draft(caller api.Caller, submit Submit, now int64) (Draft, *api
 		Fingerprints: submit.Fingerprints, Sources: submission.Sources, Reach: reachOf(caller, submission.App),
 		Change: submit.member.change, OwnFingerprints: submit.OwnFingerprints,
 	}}
+	if submission.OwnReleases {
+		draft.Generation.Reach = nil
+	}
 	if draft.Generation.Waves, refusal = l.fleet.draftWaves(submission.App, submission.Waves, clusters); refusal != nil {
 		return Draft{}, refusal
 	}
@@ -313,7 +316,7 @@ func (l *Ledger) draftPair(caller api.Caller, submit Submit, generation Generati
 		pair.spill(pair.Silent() || slices.Contains(submit.Away, cluster))
 	}
 	quotaLeft, refusal = l.fits(pair)
-	return pair, quotaLeft, refusal
+	return pair, quotaLeft, cmp.Or(checkSize(l.fleet, cluster, step.Size), refusal)
 }
 
 func tentative(app spec.App) bool { return app.Rollout.Probation > 0 || app.Schedule != "" }
