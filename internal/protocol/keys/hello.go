@@ -56,7 +56,7 @@ func (r *Ring) Hello(peer contact.Node) []byte {
 // ground to draw another. A relay that was added by a ticket shows that, for sites whose charters do not name it yet.
 // So does any site, to a peer that has asked.
 func (r *Ring) plea(known *directory, self message.Member, peer contact.Node) (statements []signing.Statement) {
-	lacks, introduces := known.held.lacks || !known.held.present, self.Keys.Ticketed && (self.Role == message.Relay || slices.Contains(known.askers, peer))
+	lacks, introduces := !r.HasKey(), self.Keys.Ticketed && (self.Role == message.Relay || slices.Contains(known.askers, peer))
 	if len(r.own) == 0 || !lacks && !introduces {
 		return nil
 	}

@@ -77,6 +77,12 @@ func (r *Ring) Versions() (held, needed uint32) {
 	return held, needed
 }
 
+// HasKey reports whether the node holds the key that its site uses, as far as it knows.
+func (r *Ring) HasKey() bool {
+	held := r.known.Load().held
+	return held.present && !held.lacks
+}
+
 // Sign signs with the site's key in use, or failing that with the one that the charter names.
 func (r *Ring) Sign(data []byte) []byte { return ed25519.Sign(r.known.Load().held.signer, data) }
 
