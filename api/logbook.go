@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"fmt"
+	"net/http"
 	"net/url"
 	"strconv"
 	"time"
@@ -110,4 +111,22 @@ func (c *Client) Events(ctx context.Context, query LogbookQuery) ([]Logbook, err
 // Samples reads those of one site.
 func (c *Client) Samples(ctx context.Context, query LogbookQuery) ([]Plot, error) {
 	return get[[]Plot](ctx, c, "/v1/samples", query.values())
+}
+
+// DetailWanted asks sites for each minute's samples. Unasked, they send only each hour's extremes, and the minutes near an event.
+type DetailWanted struct {
+	Targets Targets `json:"targets"`
+	// SinceSeconds and UntilSeconds are how long ago the span begins and ends. It begins a day before its end by default.
+	SinceSeconds int64 `json:"sinceSeconds,omitempty" minimum:"0" maximum:"315360000"`
+	UntilSeconds int64 `json:"untilSeconds,omitempty" minimum:"0" maximum:"315360000"`
+}
+
+// DetailAsked names the sites that are being asked.
+type DetailAsked struct {
+	Sites []string `json:"sites"`
+}
+
+// AskForDetail returns at once. The samples come after a round trip, over a free link.
+func (c *Client) AskForDetail(ctx context.Context, wanted DetailWanted) (DetailAsked, error) {
+	return call[DetailAsked](ctx, c, http.MethodPost, "/v1/samples/detail", wanted)
 }

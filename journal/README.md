@@ -172,6 +172,7 @@ To learn the design, begin with [custody](custody-by-state.md), [scheduling](sch
 - [Bringing a Compose project](compose.md)
 - [Alerts: found from the views, noted in the ledger](alerts.md)
 - [A logbook that comes unasked](logbook.md)
+- [A budget for status and the logbook](status-budget.md)
 - [Warnings at submission](warnings.md)
 - [One verdict for each row, and one audit entry for each action](verdicts.md)
 - [The operator's own line](operators-lines.md)

@@ -34,6 +34,7 @@ func TestExitsComeUnaskedWithTheirLastLinesAndOutliveTheGroundsLeader(t *testing
 	s.shows("events hello --since 30d", "hello on machine/0: exited: exit status 7", "| <b>no login</b> with ***", "no healthy instance", "generation 1 running", "Complete to")
 	s.run("events absent", 2, "no such cluster has an app")
 	s.run("events --since 1h --until 2h", 2, "must begin")
+	s.run("events hello --since 1h --detail", 0, "samples are asked for")
 	s.run("events --cluster mars", 0, "No logbook has come")
 
 	leader := s.leader()
@@ -45,6 +46,8 @@ func TestExitsComeUnaskedWithTheirLastLinesAndOutliveTheGroundsLeader(t *testing
 	b.visit("logbook?name=moon&hours=720")
 	b.sees("Logbook of moon", "Exited: exit status 7", "Its last lines", "Apps’ memory", "Disk free", "Complete to")
 	b.until(`document.querySelector('.plot > svg path.line').getBBox !== undefined && document.querySelector('details pre').textContent.includes('<b>no login</b>')`)
+	b.press("Ask for detail…")
+	b.sees("Ask moon for each minute’s samples")
 }
 
 func TestPrometheusIsGivenSamplesWithTheirOwnTimes(t *testing.T) {

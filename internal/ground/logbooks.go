@@ -94,7 +94,9 @@ func (l *logbooks) Up(peer lan.Peer)   { l.post(func(a *archive.Archive) { a.Up(
 func (l *logbooks) Down(peer lan.Peer) { l.post(func(a *archive.Archive) { a.Down(peer) }) }
 
 func (l *logbooks) Receive(peer lan.Peer, data []byte) {
-	l.post(func(a *archive.Archive) { a.Receive(peer, data) })
+	if !l.takeAsk(data) {
+		l.post(func(a *archive.Archive) { a.Receive(peer, data) })
+	}
 }
 
 func (l *logbooks) take(parcel message.Notice, answer func(accept bool)) {

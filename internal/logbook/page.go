@@ -17,7 +17,7 @@ const (
 	Near
 	// Hours has each series' lowest and highest sample of an hour.
 	Hours
-	// Minutes has all samples that are not Near.
+	// Minutes has all samples that are not Near. They are sent only when the ground asks.
 	Minutes
 	// Tiers counts them.
 	Tiers
@@ -83,6 +83,8 @@ type Contents struct {
 	Unnoticed int64 `cbor:"820,keyasint,omitempty"`
 	// Older is set if some streams of events are not listed this time.
 	Older Tally `cbor:"541,keyasint,omitzero"`
+	// Withholds is set unless the site has been asked to send its Minutes for at least another day.
+	Withholds bool `cbor:"830,keyasint,omitempty"`
 }
 
 // Absence is that of a machine, or with no Source of several. Since is in Unix seconds, or zero if unknown.
@@ -113,6 +115,14 @@ type Wanted struct {
 	// Time is that of the Contents which showed the loss.
 	Time  int64       `cbor:"1,keyasint"`
 	Pages []Selection `cbor:"2,keyasint"`
+	// Detail asks for the Minutes of some time too, which may not have ended.
+	Detail Span `cbor:"830,keyasint,omitzero"`
+}
+
+// Span is from one time to another, in Unix seconds.
+type Span struct {
+	_        struct{} `cbor:",toarray"`
+	From, To int64
 }
 
 // Selection is some pages of one stream.

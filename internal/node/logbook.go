@@ -15,6 +15,7 @@ import (
 	"lodestar/internal/logbook/gauge"
 	"lodestar/internal/platform/disk"
 	"lodestar/internal/platform/loop"
+	"lodestar/internal/protocol/level"
 )
 
 const (
@@ -121,7 +122,10 @@ func (p *process) sampleSelf(g *gauge.Gauge, record func([]logbook.Reading)) {
 
 func (p *process) keepRelaysLogbook(kv disk.KV, node *custody.Node) {
 	const source = "relay"
-	b := binder.New(binder.Config{Loop: p.loop, KV: kv, Link: node, Limit: func() int64 { return relayShelf }})
+	b := binder.New(binder.Config{
+		Loop: p.loop, KV: kv, Link: node, Limit: func() int64 { return relayShelf },
+		Level: func() level.Level { return node.Charter().Level(node.Self()) },
+	})
 	b.Lead(true)
 	p.warnings.into(source, b.Note)
 	p.sampleSelf(p.newGauge(source), func(readings []logbook.Reading) { b.Sample(node.Now().Unix(), readings) })

@@ -45,7 +45,7 @@ type Parent interface {
 	Root(id string) int
 }
 
-// startSampling does nothing in the simulator, whose agents must sleep for days.
+// startSampling does nothing in most simulations, whose agents must sleep for days.
 func (a *Agent) startSampling() {
 	if a.config.Measure != nil && !a.sampling {
 		a.sampling = true

@@ -18,6 +18,9 @@ import (
 	"lodestar/internal/protocol/wire"
 )
 
+// standing is how far ahead an archive that forwards samples asks for all of them. A site says when its last day has begun.
+const standing = 3 * 24 * time.Hour
+
 // Config is what an archive is made of.
 type Config struct {
 	// Loop, KV, Limit and Send are the shelf's.
@@ -88,7 +91,10 @@ func (a *Archive) compare(from contact.Node, contents logbook.Contents, now time
 		}
 	}
 	a.SetContents(from, kept)
-	if len(wanted.Pages) > 0 {
+	if contents.Withholds && a.config.Forward != nil {
+		wanted.Detail.To = now.Add(standing).Unix()
+	}
+	if len(wanted.Pages) > 0 || wanted.Detail.To != 0 {
 		a.config.Want(from, wanted)
 	}
 }

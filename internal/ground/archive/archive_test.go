@@ -16,6 +16,7 @@ import (
 	"lodestar/internal/logbook/binder"
 	"lodestar/internal/logbook/recorder"
 	"lodestar/internal/platform/lan"
+	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/wire"
 )
@@ -36,6 +37,7 @@ type rig struct {
 	away                  []logbook.Absence
 
 	room, limit, crossed int64
+	level                level.Level
 	loss                 float64
 	forward              func(logbook.Series) error
 }
@@ -73,6 +75,7 @@ func newRig(seed uint64, limit int64) *rig {
 			r.links[i] = &link{rig: r, process: p}
 			r.binders[i] = binder.New(binder.Config{
 				Loop: p, KV: p.KV(), Net: p.Net(), Link: r.links[i], Limit: func() int64 { return limit }, Away: func() []logbook.Absence { return r.away },
+				Level:       func() level.Level { return r.level },
 				Unnoticed:   10 * time.Second,
 				Acknowledge: func(_ int, seq uint64) { r.recorder.Acknowledge(logbook.Ack{Seq: seq, Time: p.Now().Unix()}) },
 			})

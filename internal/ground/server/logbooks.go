@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"lodestar/api"
+	"lodestar/internal/ground"
 )
 
 // Span is exported because huma reads no embedded struct that is not.
@@ -36,5 +37,11 @@ func (s *Server) addLogbooks() {
 	route(s, http.MethodGet, "/v1/samples", "samples", "One site's processors, memory, disks and apps' metrics, for plots",
 		func(caller api.Caller, in Span, done func([]api.Plot, error)) {
 			s.ground.Samples(caller, in.query(false), done)
+		})
+	write(s, http.MethodPost, "/v1/samples/detail", "ask-for-detail", "Ask sites for each minute's samples of some time",
+		func(caller api.Caller, in api.DetailWanted, done func(api.DetailAsked, error)) {
+			query := Span{SinceSeconds: in.SinceSeconds, UntilSeconds: in.UntilSeconds}.query(false)
+			query.Targets = in.Targets
+			ground.AskForDetail(s.ground, caller, query, done)
 		})
 }

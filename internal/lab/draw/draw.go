@@ -89,6 +89,7 @@ func New(seed uint64) (*Case, error) {
 	drawRegions(c)
 	drawEdits(c)
 	drawGrants(c)
+	drawSamples(c)
 	drawOwnValues(c)
 	if err := drawBearers(c); err != nil {
 		return nil, err

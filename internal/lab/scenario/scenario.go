@@ -44,6 +44,8 @@ type Header struct {
 	Standbys map[string]int `yaml:"standbys"`
 	// Small gives the clusters that have only 1 or 2 controllers. Each is one process with the machine of its number.
 	Small map[string]int `yaml:"small"`
+	// Samples has simulated machines and controllers take the logbook's, as real ones always do.
+	Samples bool `yaml:"samples"`
 	// Computers are what the simulator makes and applies patches on.
 	Computers Computers `yaml:"computers"`
 }

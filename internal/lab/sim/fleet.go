@@ -266,6 +266,9 @@ func (r *run) bootController(n *node, p *world.Process, net lan.Net, c spec.Clus
 		Cores: r.scenario.Computers.ControllerCores, Listening: spec.MaxMachines,
 	})
 	n.adopted(n.custody.Charter())
+	if r.scenario.Samples && n.runtime == nil && err == nil {
+		newGauge(p, fmt.Sprint("controller/", n.target.Index)).sample(p, n.controller.Sample)
+	}
 	r.upgradeController(n, p, member)
 	return err
 }
@@ -286,6 +289,9 @@ func (r *run) addMachines(cluster string, first, end int) {
 func (r *run) bootAgent(n *node, p *world.Process, config agent.Config) (err error) {
 	apps := n.runtime
 	apps.attach(p, n.depot)
+	if r.scenario.Samples {
+		config.Measure = newGauge(p, lan.Machine(apps.machine).String()).read
+	}
 	config.Loop, config.Known, config.Tags, config.Freezes = p, p.Volume(knownVolume), apps, n.host.Freezes
 	config.Cluster, config.Machine, config.Alone, config.OnVoters = apps.cluster, apps.machine, n.alone(), n.setVoters
 	config.Files, config.Runtimes = cmp.Or(r.files, agent.DataFiles(dataFiles{r, p})), map[spec.Runtime]agent.Runtime{spec.Process: apps}

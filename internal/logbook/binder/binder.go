@@ -18,6 +18,7 @@ import (
 	"lodestar/internal/platform/disk"
 	"lodestar/internal/platform/lan"
 	"lodestar/internal/platform/loop"
+	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
 )
 
@@ -55,6 +56,8 @@ type Config struct {
 	KV    disk.KV
 	Limit func() int64
 	Link  Link
+	// Level is the site's.
+	Level func() level.Level
 	// Net reaches the other controllers. A relay has none.
 	Net lan.Net
 	// Acknowledge tells a machine what is safe. OnDisks is called when Disks has changed. A relay needs neither.
@@ -94,7 +97,9 @@ type Binder struct {
 	// unsafe are the bindings that are not yet on two disks, oldest first.
 	unsafe []*binding
 
-	disks disks
+	disks  disks
+	detail detail
+	hours  hours
 	sender
 }
 
@@ -121,7 +126,7 @@ type ack struct {
 // New starts a binder, which sends nothing until Lead.
 func New(config Config) *Binder {
 	b := &Binder{config: config, loop: config.Loop, samples: logbook.Series{}, machines: map[int]*machine{}, disks: disks{}}
-	b.eventful[0] = map[[2]string]bool{}
+	b.eventful[0], b.detail = map[[2]string]bool{}, detail{seen: map[[2]string]bool{}, nodes: map[string]bool{}}
 	b.Pen = logbook.NewPen(b.loop, b.now, b.addOwn)
 	b.eventsDue, b.samplesDue, b.sending = loop.NewAlarm(b.loop, b.bindEvents), loop.NewAlarm(b.loop, b.bindAll), loop.NewAlarm(b.loop, b.send)
 	b.joining = loop.NewAlarm(b.loop, b.noteBlank)
@@ -236,17 +241,22 @@ func (b *Binder) bindSamples() {
 	if len(b.samples) == 0 {
 		return
 	}
-	near := logbook.Series{}
-	maps.DeleteFunc(b.samples, func(key logbook.Key, samples []logbook.Sample) bool {
-		source, app, _ := key.Parts()
-		if subject := [2]string{source, app}; b.eventful[0][subject] || b.eventful[1][subject] {
-			near[key] = samples
+	near, first, withholds := logbook.Series{}, map[[2]string]bool{}, b.withholds()
+	for _, key := range slices.Sorted(maps.Keys(b.samples)) {
+		subject, fresh := b.detail.isNew(key)
+		first[subject] = first[subject] || fresh && withholds
+		if b.eventful[0][subject] || b.eventful[1][subject] || first[subject] {
+			near[key] = b.samples[key]
 		}
-		return near[key] != nil
-	})
-	nearIDs, _ := b.shelve(logbook.Near, near.Pages())
+	}
+	var nearIDs []logbook.ID
+	if pages := near.Pages(); !withholds || b.detail.affords(pages, b.loop.Elapsed()) {
+		maps.DeleteFunc(b.samples, func(key logbook.Key, _ []logbook.Sample) bool { return near[key] != nil })
+		nearIDs, _ = b.shelve(logbook.Near, pages)
+	}
 	ids, _ := b.shelve(logbook.Minutes, b.samples.Pages())
 	b.samples, b.eventful[0], b.eventful[1] = logbook.Series{}, map[[2]string]bool{}, b.eventful[0]
+	b.listing = withholds
 	b.bound(append(ids, nearIDs...), 1)
 	b.rollUp()
 }
@@ -321,8 +331,14 @@ func (b *Binder) rollUp() {
 	}
 	for b.rolled = end; start < end; start += hour {
 		fine, from := b.finePages(start, start+hour-1), start
-		var coarse []logbook.Page
-		b.loop.Go(func() { coarse = extremes(fine, from).Pages() }, func() { b.shelve(logbook.Hours, coarse) })
+		var coarse logbook.Series
+		b.loop.Go(func() { coarse = extremes(fine, from) }, func() {
+			if b.withholds() {
+				coarse = b.hours.choose(coarse, from+hour)
+			}
+			var pages []logbook.Page
+			b.loop.Go(func() { pages = coarse.Pages() }, func() { b.shelve(logbook.Hours, pages) })
+		})
 	}
 }
 

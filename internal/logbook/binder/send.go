@@ -34,6 +34,9 @@ type sender struct {
 	underWay []handover
 	// earlierDue is when all that earlier leaders sent should have. It is 0 until that is worked out.
 	earlierDue time.Duration
+	// listing is set when samples have been bound and held back. Until listUntil, the Contents then go alone.
+	listing   bool
+	listUntil time.Duration
 	// turn is the last of the older streams that was listed.
 	turn int
 }
@@ -93,17 +96,30 @@ func (b *Binder) send() {
 		}
 		flush()
 	}
+	// Only the Contents can show the ground that events were lost, and must not wait an hour for samples to carry them.
+	if now := b.loop.Elapsed(); first && room > 0 && b.listing && now < max(b.listUntil, b.earlierDue+samplesSpan) && b.waiting[logbook.Events] == 0 {
+		b.post(logbook.Events, logbook.Parcel{Contents: b.contents(streams, false)})
+	}
+	b.listing = false
 }
 
 // unposted lists a tier's pages that are yet to go. The newest are first, so a
 // site that writes more than its links carry is still seen as it is now.
 func (b *Binder) unposted(streams []logbook.Stream, tier logbook.Tier, room int64) (ids []logbook.ID) {
+	var asked map[logbook.Stream]span.Set
+	if tier == logbook.Minutes && room > 0 && b.withholds() {
+		asked = b.askedOf()
+	}
 	for _, stream := range streams {
 		if stream.Tier != tier || room <= 0 {
 			continue
 		}
 		state := b.shelf.State(stream)
-		for number := range state.Held.Minus(state.Sent.Minus(b.again[stream])).Minus(b.posted[stream]).All {
+		unsent := state.Held.Minus(state.Sent.Minus(b.again[stream])).Minus(b.posted[stream])
+		if asked != nil {
+			unsent = unsent.And(asked[stream].Or(b.again[stream]))
+		}
+		for number := range unsent.All {
 			ids = append(ids, logbook.ID{Stream: stream, Number: number})
 		}
 	}
@@ -128,6 +144,9 @@ func (b *Binder) post(tier logbook.Tier, parcel logbook.Parcel) {
 			remove(b.again, id)
 		}
 		b.underWay = append(b.underWay, handover{pages: ids, due: b.loop.Elapsed() + b.patience(tier)})
+		if tier == logbook.Events && len(ids) > 0 {
+			b.listUntil = b.loop.Elapsed() + b.patience(tier) + 2*samplesSpan
+		}
 		b.sendSoon()
 	})
 }
@@ -166,6 +185,7 @@ func (b *Binder) contents(streams []logbook.Stream, withSamples bool) *logbook.C
 	for _, stream := range slices.Backward(streams) {
 		switch state, ofEvents := b.shelf.State(stream), stream.Tier == logbook.Events; {
 		case len(state.Had) == 0, !ofEvents && !withSamples:
+		case stream.Tier == logbook.Minutes && len(state.Sent) == 0 && b.withholds(): // none can have been lost
 		case listed[ofEvents] < listedStreams, stream.Writer == b.writer: // that seems old if its first event was
 			contents.Streams = append(contents.Streams, b.extent(state))
 			listed[ofEvents]++
@@ -183,6 +203,7 @@ func (b *Binder) contents(streams []logbook.Stream, withSamples bool) *logbook.C
 			contents.Older.Pages += state.Held.Count()
 		}
 	}
+	contents.Withholds = b.sparing() && !b.detail.askedUntil(b.now()+int64(day/time.Second))
 	contents.Away, contents.Unnoticed = b.away(), int64(b.config.Unnoticed/time.Second)
 	return contents
 }
@@ -229,6 +250,9 @@ func (b *Binder) receiveWanted(notice message.Notice, done func()) {
 	wanted, err := wire.Decode[logbook.Wanted](notice.Body)
 	if err != nil || !b.leading {
 		return
+	}
+	if wanted.Detail.To != 0 {
+		b.detail.ask(wanted.Detail)
 	}
 	for _, pages := range wanted.Pages {
 		if state := b.shelf.State(pages.Stream); len(state.Held) > 0 {

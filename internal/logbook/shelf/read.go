@@ -98,16 +98,20 @@ func Read(kv disk.Reader, id logbook.ID) (logbook.Page, bool) {
 	return get[logbook.Page](kv, pageKey(id))
 }
 
+// Listed names a site's pages of one tier that reach into a span of time, the earliest first.
+func Listed(kv disk.Reader, site contact.Node, tier logbook.Tier, from, to int64) (ids []logbook.ID) {
+	for filed := range scan[card](kv, timesOf(site, tier), timesOf(site, tier)+sortable(from)) {
+		if filed.From <= to {
+			ids = append(ids, filed.ID)
+		}
+	}
+	return ids
+}
+
 // Between yields a site's pages of one tier that reach into a span of time, the latest first.
 func Between(kv disk.Reader, site contact.Node, tier logbook.Tier, from, to int64) iter.Seq[logbook.Page] {
 	return func(yield func(logbook.Page) bool) {
-		var ids []logbook.ID
-		for filed := range scan[card](kv, timesOf(site, tier), timesOf(site, tier)+sortable(from)) {
-			if filed.From <= to {
-				ids = append(ids, filed.ID)
-			}
-		}
-		for _, id := range slices.Backward(ids) {
+		for _, id := range slices.Backward(Listed(kv, site, tier, from, to)) {
 			if page, ok := Read(kv, id); ok && !yield(page) {
 				return
 			}

@@ -24,11 +24,20 @@ func newEvents(term *terminal) *cobra.Command {
 	command.Flags().StringVar(&query.Source, "source", "", "only one node's, such as machine/3")
 	// Gives every exit its own time and last lines. Off because a crash loop would fill the screen. See journal/logbook.md.
 	command.Flags().BoolVar(&query.Each, "each", false, "keep the repeats of an event apart")
+	// Fills in the plots between each hour's extremes. Off because that is nine tenths of a logbook's bytes. See journal/status-budget.md.
+	detail := command.Flags().Bool("detail", false, "also ask those sites for each minute's samples of that time")
 	return operatorCommand(command, func(cmd *cobra.Command, client *api.Client, args []string) error {
 		if len(args) > 0 {
 			query.App = args[0]
 		}
 		books, err := client.Events(cmd.Context(), query)
+		if err == nil && *detail {
+			wanted := api.DetailWanted{SinceSeconds: int64(query.Since.Seconds()), UntilSeconds: int64(query.Until.Seconds())}
+			for _, book := range books {
+				wanted.Targets.Clusters = append(wanted.Targets.Clusters, book.Site)
+			}
+			_, err = client.AskForDetail(cmd.Context(), wanted)
+		}
 		if err != nil {
 			return err
 		}
@@ -38,6 +47,9 @@ func newEvents(term *terminal) *cobra.Command {
 					fmt.Fprintln(w)
 				}
 				printLogbook(w, book)
+			}
+			if *detail {
+				fmt.Fprintln(w, "Each minute's samples are asked for, and come after a round trip. The console plots them.")
 			}
 		})
 	})

@@ -1,5 +1,6 @@
 // What happened at one site, and what is running short there.
 
+import {confirm} from '../actions/confirm.js';
 import {withQuery} from '../api.js';
 import {h} from '../dom.js';
 import {clock, hour, instant, iso, minute, sentence} from '../format.js';
@@ -24,6 +25,12 @@ function completeness({note, completeTo, moreDue}) {
     !moreDue ? 'No contact is planned.' : instant(moreDue) < now() + minute ? 'It is in contact.' : ['More can come at ', when(moreDue), '.']);
 }
 
+const askForDetail = (name, hours) => confirm({
+  title: `Ask ${name} for each minute’s samples`, label: 'Ask', path: 'samples/detail',
+  note: 'It sends unasked only each hour’s lowest and highest, and the minutes near an event. The rest of this span comes after a round trip, over a free link.',
+  request: () => ({targets: {clusters: [name]}, sinceSeconds: hours * 3600}),
+});
+
 export function logbookPage(query) {
   const {name = '', app, source} = query, hours = Number((spans.find(([value]) => value === query.hours) ?? spans[0])[0]);
   const filters = {cluster: name, app, source, sinceSeconds: hours * 3600};
@@ -33,7 +40,8 @@ export function logbookPage(query) {
   const marks = events.map(event => ({time: event.time, look: kindOf(event)[0]})).filter(mark => ['failed', 'down', 'rolling-out'].includes(mark.look)).slice(0, mostMarks);
   return [
     heading(`Logbook of ${name}`,
-      app && button(`Only ${app} ×`, () => refine({app: ''})), source && button(`Only ${source} ×`, () => refine({source: ''})), choice('hours', 'Span', spans)),
+      app && button(`Only ${app} ×`, () => refine({app: ''})), source && button(`Only ${source} ×`, () => refine({source: ''})), choice('hours', 'Span', spans),
+      book && button('Ask for detail…', () => askForDetail(name, hours))),
     books === null && empty('There is no such site or app.'),
     samples && card('Samples', muted('Upright lines mark rollouts, and the latest of each failure.'), samples.length === 0 ? empty('No sample has come from this time.')
       : plots(samples, to - hours * hour, to, marks)),
