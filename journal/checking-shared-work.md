@@ -21,7 +21,10 @@ Each has a random stream of its own. They change 143 of seeds 1 to 500, and thos
 - **Timing an urgent fix from its save hid the first find,** which lies before the save.
 
 ## What they found
-| Profile | Find |
-|---|---|
-| `heavy` | The ground synced a patch whole. On disks of 8 MB/s, a release of 120 MB held urgent saves for up to 22 s, cost three terms, and was built twice |
-| `sharing` | An urgent release's patch that was made again at the best effort was checked by a builder, and by no replica |
+| Where | Find | Since |
+|---|---|---|
+| `heavy` | The ground synced a patch whole. On disks of 8 MB/s, a release of 120 MB held urgent saves for up to 22 s, cost three terms, and was built twice | Patch files are paced: 1 s, no further term, one build |
+| `sharing` | An urgent release's patch that was made again at the best effort was checked by a builder, and by no replica | A replica checks it |
+| Each cluster's own values, edited at random among waves, restores and lost sites | One cluster's own artifact was sent ahead to all the others | It is not |
+
+The first form of `urgent-is-saved-promptly` excused any save that met a killed replica, and so passed two of 18 s. It now allows five seconds for an election.
