@@ -90,6 +90,7 @@ func New(seed uint64) (*Case, error) {
 	drawEdits(c)
 	drawRekeyings(c)
 	drawGrants(c)
+	drawSamples(c)
 	drawOwnValues(c)
 	if err := drawBearers(c); err != nil {
 		return nil, err
