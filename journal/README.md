@@ -81,6 +81,7 @@ To learn the design, begin with [custody](custody-by-state.md), [scheduling](sch
 - [Choosing an effort](choosing-an-effort.md)
 - [True prices of an effort](true-prices.md)
 - [Fewer bytes in first installs](first-installs.md)
+- [Releases of up to 300 GB](very-large-releases.md)
 - [Building on every computer](builders.md)
 - [Builders add up](builders-add-up.md)
 - [One large program on every core](large-programs.md)
@@ -170,8 +171,10 @@ To learn the design, begin with [custody](custody-by-state.md), [scheduling](sch
 - [A webhook that refuses one event](refused-webhooks.md)
 - [Applying a directory](apply.md)
 - [Each cluster's own values](own-values.md)
+- [Bringing a Compose project](compose.md)
 - [Alerts: found from the views, noted in the ledger](alerts.md)
 - [A logbook that comes unasked](logbook.md)
+- [A budget for status and the logbook](status-budget.md)
 - [Warnings at submission](warnings.md)
 - [One verdict for each row, and one audit entry for each action](verdicts.md)
 - [The operator's own line](operators-lines.md)

@@ -45,7 +45,7 @@ type Parent interface {
 	Root(id string) int
 }
 
-// startSampling does nothing in the simulator, whose agents must sleep for days.
+// startSampling does nothing in most simulations, whose agents must sleep for days.
 func (a *Agent) startSampling() {
 	if a.config.Measure != nil && !a.sampling {
 		a.sampling = true
@@ -106,7 +106,7 @@ func (s *slot) footing() (footing logbook.Footing) {
 	if parent, ok := as[Parent](s.instance.runtime); ok {
 		footing.Root = parent.Root(s.instance.id)
 	}
-	for _, volume := range s.instance.version.Spec.Volumes {
+	for _, volume := range spec.HostVolumes(s.instance.version.Spec) {
 		if !volume.ReadOnly {
 			footing.Volumes = append(footing.Volumes, volume.Source())
 		}

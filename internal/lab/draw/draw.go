@@ -74,6 +74,9 @@ func New(seed uint64) (*Case, error) {
 	if err := drawHotfixChoices(c); err != nil {
 		return nil, err
 	}
+	if err := drawLargeApp(c); err != nil {
+		return nil, err
+	}
 	drawWorkshop(c)
 	drawCheckers(c)
 	drawLenders(c)
@@ -87,6 +90,7 @@ func New(seed uint64) (*Case, error) {
 	drawEdits(c)
 	drawRekeyings(c)
 	drawGrants(c)
+	drawSamples(c)
 	drawOwnValues(c)
 	if err := drawBearers(c); err != nil {
 		return nil, err
