@@ -10,6 +10,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"lodestar/api"
 	"lodestar/internal/lab/family"
@@ -147,6 +148,24 @@ func TestASiteJoinsWithNoRootKeyAndASpareWithNoLink(t *testing.T) {
 	t.Log("What a signer did outlasts it only by choice.")
 	k.says(3, "only this fleet's authority.key", "keys", "replace", "ops", stranger+".pub", "--renew", "all", "--key", k.ops)
 	k.says(3, "grants the ticket ticket-1", "keys", "revoke", "ops", "--key", k.ops)
+}
+
+func TestARelayAndThreeControllersJoinBeforeAnyKnowsTheOthersKey(t *testing.T) {
+	t.Parallel()
+	in, fleet, plan := newInstallation(t)
+	in.install(three("ground")...)
+	k, tickets := withSigner(in), t.TempDir()
+	fleet = strings.Replace(fleet, "clusters:", relayLine("hub", 4)+"clusters:", 1) + clusterLine("aurora", 5)
+	in.operate("fleet", "apply", write(t, filepath.Join(in.dir, "fleet.yaml"), fleet))
+	in.operate("ticket", "aurora", "hub", "--out", tickets, "--key", k.ops)
+	k.join(filepath.Join(tickets, "hub.ticket"), "hub")
+	for number, roles := range []string{"controller,agent", "controller", "controller"} {
+		k.join(filepath.Join(tickets, "aurora.ticket"), fmt.Sprint("aurora", number), "--as", roles, "--number", fmt.Sprint(number))
+	}
+	in.operate("contacts", "apply", write(t, plan, alwaysOn([2]int{1, 4}, [2]int{4, 5})), "--epoch", in.clock.Epoch.Format(time.RFC3339))
+	in.operate("deploy", "-f", secretApp(t, 1, ""), "--cluster", "aurora")
+	in.awaitInstances(1, 1)
+	k.awaitKey("aurora", "machine/0", api.KeyGood)
 }
 
 func TestTheCopyOfARevokedControllerReadsNothingNewAndIsNotBelieved(t *testing.T) {

@@ -178,7 +178,7 @@ func TestThePlanAndTheFleetChangeWhileRunning(t *testing.T) {
 	s.run("fleet apply "+write(t, file+".signed", string(must(os.ReadFile(file)))+"\nsigned: []\n"), 3, "only the root")
 	edited := strings.NewReplacer("name: mars, node: 3", "name: titan, node: 4", "quota: 1MB", "quota: 2MB").Replace(string(must(os.ReadFile(file))))
 	write(t, file, edited)
-	s.run("fleet apply --retire mars "+file, 3, "a token alone cannot add its key")
+	s.run("fleet apply --dry-run --retire mars "+file, 0, "no node of titan can join until you make its ticket")
 	write(t, filepath.Join(s.dir, "..", "contacts.ionrc"), text)
 	s.init()
 	s.run("fleet apply "+s.dir, 3, "--retire mars")

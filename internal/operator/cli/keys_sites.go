@@ -200,7 +200,7 @@ func revokeNamed(roll signing.Roll, names []string) (signing.KeyChange, error) {
 		case noPlace == nil && len(issuers) > 0: // it was never heard, and so has only what init wrote
 			holders, places = append(holders, roll.Key), append(places, peer.String())
 		default:
-			return signing.KeyChange{}, fmt.Errorf("the ground has heard of no ticket or node called %q; `lodestar keys SITE` lists them", name)
+			return signing.KeyChange{}, fmt.Errorf("the ground has heard of no ticket or node called %q; `lodestar keys SITE` lists them. For one that it has yet to hear, revoke the ticket that it joined with", name)
 		}
 	}
 	change, err := roll.Revoke(holders...)

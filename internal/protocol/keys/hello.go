@@ -97,7 +97,7 @@ func (r *Ring) Hear(peer contact.Node, data []byte) (wasted bool) {
 	})
 	strange := signing.Without(statements, signing.Union(known.kept(r.private.Node), known.sites[peer].all()))
 	learned := r.Learn(strange)
-	if _, listed := known.members[peer]; !listed {
+	if member, listed := known.members[peer]; !listed || AwaitsTicket(member) {
 		learned = r.known.Load().meet(peer, statements) || learned
 	}
 	return len(strange) > 0 && !learned

@@ -130,7 +130,7 @@ func (r *Ring) Edition() uint64 { return r.known.Load().edition }
 
 func (d *directory) exchangePublic(node contact.Node) (*ecdh.PublicKey, error) {
 	member, listed := d.members[node]
-	if met, ok := d.met.Load(node); ok && !listed {
+	if met, ok := d.met.Load(node); ok && (!listed || AwaitsTicket(member)) {
 		return ecdh.X25519().NewPublicKey(met.([]byte)) //nolint:forcetypeassert // nothing else is stored
 	}
 	key, err := d.keyOf(node)
