@@ -51,6 +51,8 @@ A node that joins shows a certificate of its own key, with its grants in an exte
 A node with both shows the certificate to whoever knows the issuer, so 3.1 sees no change. A controller that joins learns the issuer from the members' grants, or from its ticket, and believes it only about agents.
 The ground admits no granted key at all. Its port is public, and a stolen signer could otherwise have made itself a replica with no token.
 
+A review found that a revoked node could show the root's revocation of the signer who had revoked it, leave out the renewal, and be admitted again. A signer's revocation is now taken from no handshake, and from no agent.
+
 Agents and standbys hear no link, so members pass statements over their sessions. Agents are sent nothing until a signer has said something about their site.
 
 ## Founding

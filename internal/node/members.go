@@ -157,8 +157,13 @@ func (g *gossip) Up(peer lan.Peer) {
 
 func (g *gossip) Down(peer lan.Peer) { delete(g.peers, peer) }
 
-func (g *gossip) Receive(_ lan.Peer, encoded []byte) {
-	if statements, err := wire.Decode[[]signing.Statement](encoded); err == nil {
-		g.m.learn(statements)
+func (g *gossip) Receive(peer lan.Peer, encoded []byte) {
+	statements, err := wire.Decode[[]signing.Statement](encoded)
+	if err != nil {
+		return
 	}
+	if peer.Machine {
+		statements = guard.FromAStranger(statements)
+	}
+	g.m.learn(statements)
 }

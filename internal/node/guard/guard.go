@@ -109,7 +109,7 @@ func (g *Guard) checkGrant(known *knowledge, key signing.Key, place string, enco
 		return fmt.Errorf("the grants of %q cannot be read: %w", place, err)
 	}
 	// The peer leaves out what it likes, but cannot take away what this node has.
-	all := slices.Concat(known.chain(), shown)
+	all := slices.Concat(known.chain(), FromAStranger(shown))
 	rules := signing.Read(g.config.Fleet, all)
 	roll := rules.Roll(known.origin, all)
 	if at := slices.IndexFunc(roll.Entries, func(e signing.Entry) bool { return e.Key == key }); at >= 0 && g.Met != nil {
@@ -123,6 +123,15 @@ func (g *Guard) checkGrant(known *knowledge, key signing.Key, place string, enco
 		return fmt.Errorf("%s is not granted the place %q", entry.Describe(), place)
 	}
 	return nil
+}
+
+// FromAStranger leaves out the revocations of signers. One ends that signer's own revocations, so a thief would
+// show it without the root's renewal of those. Only the charter and good members bring the two together.
+func FromAStranger(statements []signing.Statement) []signing.Statement {
+	return slices.DeleteFunc(slices.Clone(statements), func(s signing.Statement) bool {
+		claim, err := wire.Decode[signing.Claim](s.Claim)
+		return err != nil || claim.Revoke != nil
+	})
 }
 
 // mayHold keeps a crew's ticket from making a controller, whatever place it names.

@@ -166,3 +166,20 @@ func TestAPeerThatWasAdmittedIsRefusedOnceItIsRevoked(t *testing.T) {
 		t.Error("it is still admitted")
 	}
 }
+
+func TestAThiefCannotEndItsRevocationByShowingThatOfTheSigner(t *testing.T) {
+	ops, full := keys.NewSecret(rand.Reader).Signer(), ticket(root, site, signing.Ticket)
+	signer := signing.Signer{Name: "ops", Key: ops.PublicKey().Marshal()}
+	controller, thief := joined(full, signing.Member, "replica/0"), joined(full, signing.Member, "replica/1")
+	change := signing.KeyChange{Fleet: root.Public(), Site: site, Members: []signing.Key{thief.own.Keys[0].Public()}}
+	controller = controller.knowing(root.State(signing.Claim{Grant: &signer}), must(signing.Sign(ops, signing.Claim{Keys: &change})))
+	g, ended := guard.New(controller.config, controller.own), root.State(signing.Claim{Revoke: &signer})
+	g.Met = func(learned []signing.Statement) {
+		if slices.ContainsFunc(learned, ended.Is) {
+			t.Error("the controller keeps the signer's revocation, without the renewal")
+		}
+	}
+	if shake(t, g.TLS(controller.place, nil), thief.knowing(ended).tls()) == nil {
+		t.Error("the thief is admitted")
+	}
+}
