@@ -53,6 +53,8 @@ The ground admits no granted key at all. Its port is public, and a stolen signer
 
 A review found that a revoked node could show the root's revocation of the signer who had revoked it, leave out the renewal, and be admitted again. A signer's revocation is now taken from no handshake, and from no agent.
 
+It also found that the LAN believed whichever derived key the charter named, so a stolen ground could have made itself a controller. A node now takes only the version from the charter, and the key from its own file.
+
 Agents and standbys hear no link, so members pass statements over their sessions. Agents are sent nothing until a signer has said something about their site.
 
 ## Founding

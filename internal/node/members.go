@@ -21,9 +21,10 @@ import (
 // with no link, and a revocation reaches the agents and standbys, which hear none. It is used on the loop.
 type membership struct {
 	*guard.Guard
-	node config.Node
-	loop loop.Loop
-	file config.OwnFile
+	node    config.Node
+	secrets config.Secrets
+	loop    loop.Loop
+	file    config.OwnFile
 	// unsaved is set until the file is first written.
 	unsaved bool
 	origin  signing.Origin
@@ -33,7 +34,7 @@ type membership struct {
 }
 
 func newMembership(node config.Node, l loop.Loop, credentials config.Credentials) *membership {
-	m := &membership{node: node, loop: l, file: credentials.OwnFile, unsaved: credentials.Unsaved, origin: credentials.Guard.Origin}
+	m := &membership{node: node, secrets: credentials.Secrets, loop: l, file: credentials.OwnFile, unsaved: credentials.Unsaved, origin: credentials.Guard.Origin}
 	m.Guard = guard.New(credentials.Guard, m.file.Own)
 	m.Met = func(shown []signing.Statement) { l.Post(func() { m.learn(shown) }) }
 	return m
@@ -65,8 +66,8 @@ func (m *membership) save(own keys.Own) error {
 
 // adopt follows a change of the site's derived key.
 func (m *membership) adopt(charter message.Charter) {
-	if self, listed := charter.Member(m.origin.Site); listed && self.Origin() != m.origin {
-		m.origin = self.Origin()
+	if _, listed := charter.Member(m.origin.Site); listed && m.secrets.OriginUnder(charter) != m.origin {
+		m.origin = m.secrets.OriginUnder(charter)
 		m.know(m.ring.Kept())
 	}
 }

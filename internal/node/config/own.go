@@ -8,6 +8,7 @@ import (
 	"lodestar/internal/node/guard"
 	"lodestar/internal/platform/exit"
 	"lodestar/internal/protocol/keys"
+	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/signing"
 )
 
@@ -41,7 +42,7 @@ func (n Node) Credentials() (Credentials, error) {
 	if err != nil {
 		return Credentials{}, err
 	}
-	c := Credentials{Secrets: secrets, Guard: guard.Config{Fleet: secrets.Owner.Fleet, Origin: signing.Origin{Site: secrets.Owner.Node}}}
+	c := Credentials{Secrets: secrets, Guard: guard.Config{Fleet: secrets.Owner.Fleet}}
 	if _, c.Guard.Issuer, err = secrets.Identity.Parse(); err != nil {
 		return c, exit.BadInput.Wrap(err)
 	}
@@ -54,18 +55,31 @@ func (n Node) Credentials() (Credentials, error) {
 	if err != nil || c.OwnFile.Owner != secrets.Owner || !secrets.began(c.OwnFile.Own) {
 		c.OwnFile, c.Unsaved = OwnFile{Owner: secrets.Owner, Own: n.firstOwn(secrets, issuer), Issuer: issuer}, true
 	}
-	if joined := secrets.Joined; joined != nil {
-		c.Guard.Origin, c.Guard.Pinned = joined.Origin, joined.Issuers
+	if secrets.Joined != nil {
+		c.Guard.Pinned = secrets.Joined.Issuers
 	}
-	if installed, err := ReadCharter(n.Dir); err == nil { // an agent has none
-		self, _ := installed.Charter.Member(secrets.Owner.Node)
-		c.Guard.Origin = self.Origin()
-	}
+	installed, _ := ReadCharter(n.Dir) // an agent has none
+	c.Guard.Origin = secrets.OriginUnder(installed.Charter)
 	if c.OwnFile.Issuer != issuer {
 		c.OwnFile.Issuer, c.OwnFile.Outlived, c.Unsaved = issuer, guard.New(c.Guard, c.OwnFile.Own).Roll().EndedCertificates(), true
 	}
 	c.Guard.Outlived = c.OwnFile.Outlived
 	return c, nil
+}
+
+// OriginUnder takes from a charter only which of the node's own derived keys is in force. A stolen
+// ground could otherwise name a key of its own, and grant itself a place on the site's LAN.
+func (s Secrets) OriginUnder(charter message.Charter) signing.Origin {
+	if s.Joined != nil {
+		return s.Joined.Origin
+	}
+	self, _ := charter.Member(s.Owner.Node)
+	origin := self.Origin()
+	origin.Site, origin.Key, origin.Derived = s.Owner.Node, signing.Key{}, len(s.Site.Signing) > 0
+	if origin.Derived {
+		origin.Key = keys.Secret(s.Site.Signing[min(int(self.Keys.Version), len(s.Site.Signing)-1)]).Public()
+	}
+	return origin
 }
 
 // began reports whether some keys go with this keys file, and not with one that it has replaced.
