@@ -123,7 +123,8 @@ func (gate *Gate) note(s strain) {
 	}
 }
 
-func (gate *Gate) isStrained() bool {
+// IsStrained reports whether work is waiting, so that what can wait should.
+func (gate *Gate) IsStrained() bool {
 	gate.review()
 	return gate.g.loop.Elapsed() < gate.strainedUntil || gate.g.follower.pairs > pairsASlice
 }

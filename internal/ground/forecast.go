@@ -13,7 +13,7 @@ const mostForecastUnasked = 256
 func Forecast(g *Ground, caller api.Caller, app string, generation uint64, done func(api.Saved, error)) {
 	// Any replica can forecast, and only the leader can send.
 	saved, _ := g.ledger.Generation(app, generation)
-	if state := g.group.Status(); state.Leading && len(saved.Clusters) > mostForecastUnasked && g.gate.isStrained() {
+	if state := g.group.Status(); state.Leading && len(saved.Clusters) > mostForecastUnasked && g.gate.IsStrained() {
 		refusal := g.gate.overloaded("leaves wide forecasts to the others")
 		g.loop.Post(func() { done(api.Saved{}, refusal) })
 		return

@@ -93,7 +93,7 @@ type unread struct {
 
 func newInbox(g *Ground) *inbox {
 	in := &inbox{g: g, waiting: map[message.Slot]unread{}}
-	in.later = newPutOff(g.loop, g.gate.isStrained, in.resume)
+	in.later = newPutOff(g.loop, g.gate.IsStrained, in.resume)
 	in.patience = loop.NewAlarm(g.loop, func() {
 		in.waited = true
 		in.reconsider()
@@ -132,7 +132,7 @@ func (in *inbox) canWait(notice unread, command ledger.Command) bool {
 	if heard == nil || notice.returned || in.g.ledger.SiteCount() <= in.g.decider.wide {
 		return false
 	}
-	return in.g.gate.isStrained() && !in.awaitsUrgently(notice.Slot.From) && in.g.ledger.Site(heard.Cluster).OnlyConfirmedBy(heard.Body)
+	return in.g.gate.IsStrained() && !in.awaitsUrgently(notice.Slot.From) && in.g.ledger.Site(heard.Cluster).OnlyConfirmedBy(heard.Body)
 }
 
 func (in *inbox) awaitsUrgently(from contact.Node) bool {

@@ -25,6 +25,11 @@ type wants struct {
 
 func (w *wants) search(ctx context.Context, a Alerter) {
 	for rest := wantsGap; wait.For(ctx, rest); {
+		// A search copies every region on the loop, and its answer would be out of date before a wide release had gone out.
+		if strained, _ := loop.Ask(ctx, a.Loop, func(done func(bool, error)) { done(a.Ground.Gate().IsStrained(), nil) }); strained {
+			rest = wantsGap
+			continue
+		}
 		began := time.Now()
 		alerts, err := loop.Ask(ctx, a.Loop, func(done func([]api.Alert, error)) { ground.Oversee(a.Ground, status.WantedAlerts, done) })
 		if err != nil || alerts == nil {
