@@ -22,7 +22,9 @@ const (
 )
 
 // readers answers questions off the loop, from snapshots of the ledger. Questions
-// that are asked together share one, and one is made at a time.
+// that are asked together share one, and one is made at a time. Each snapshot's first question
+// may read every site, and the rest share what it found. So none is made while questions wait for a worker:
+// the longer they wait, the more of them share the next.
 type readers struct {
 	g *Ground
 	// latest belongs to the worker while taking is set.
@@ -31,8 +33,10 @@ type readers struct {
 	take   *loop.Alarm
 	// asked wait for a snapshot, and ready for a worker.
 	asked, ready []question
-	answering    int
-	arrivals     *arrivals
+	// pressed is set while one of asked is first.
+	pressed   bool
+	answering int
+	arrivals  *arrivals
 }
 
 type question struct {
@@ -98,6 +102,7 @@ func glance[T any](g *Ground, caller api.Caller, ask func(status.View) (T, error
 // askFirst is for the ledger's own work, which no number of readers may hold up.
 func (r *readers) askFirst(work func(status.View), done func()) {
 	r.asked = append(r.asked, question{caller: api.Administrator(""), work: work, done: done, first: true})
+	r.pressed = true
 	r.take.Within(0)
 }
 
@@ -106,14 +111,14 @@ func (r *readers) waiting() int { return len(r.asked) + len(r.ready) }
 func (r *readers) changed() { r.take.Within(loop.Wall(r.g.loop, snapshotLag)) }
 
 func (r *readers) snapshot() {
-	if r.taking {
+	if r.taking || len(r.ready) > 0 && !r.pressed {
 		return
 	}
 	g, asked := r.g, r.asked
 	news, group := g.ledger.TakeNews(), g.group.Status()
 	s := &sitting{view: g.detachedView(), state: g.group.Freeze(ledger.Tag), left: len(asked) + 1}
 	mark := ledger.Mark{Epoch: group.Epoch, Index: group.Applied, Entry: digest.Short(g.loop.Rand().Uint64())}
-	r.asked, r.taking = nil, true
+	r.asked, r.pressed, r.taking = nil, false, true
 	work := func() {
 		r.latest = ledger.Next(r.latest, news, s.state, mark)
 		s.view.Ledger, s.view.Noted = r.latest, r.latest.NotedSince
@@ -130,11 +135,6 @@ func (r *readers) snapshot() {
 		r.taking = false
 		s.leave()
 		r.answer()
-		if len(r.asked) > 0 {
-			r.take.Within(0)
-		} else if g.ledger.HasNews() {
-			r.changed()
-		}
 	}
 	if news.IsNone() {
 		work()
@@ -154,6 +154,11 @@ func (s *sitting) leave() {
 func (r *readers) answer() {
 	for ; r.answering < mostAnswering && len(r.ready) > 0; r.ready[0], r.ready = (question{}), r.ready[1:] {
 		r.begin(r.ready[0])
+	}
+	if len(r.asked) > 0 {
+		r.take.Within(0)
+	} else if r.g.ledger.HasNews() {
+		r.changed()
 	}
 }
 

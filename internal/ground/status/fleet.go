@@ -7,6 +7,8 @@ import (
 	"strings"
 
 	"lodestar/api"
+	"lodestar/internal/dtn/contact"
+	"lodestar/internal/dtn/custody"
 	"lodestar/internal/ground/ledger"
 	"lodestar/internal/platform/lan"
 	"lodestar/internal/protocol/message"
@@ -168,16 +170,18 @@ func dutyOf(report message.Report, role string, index int) string {
 
 // Relays lists them in order of name.
 func (v View) Relays() ([]api.Relay, error) {
-	relays, uses := []api.Relay{}, v.Network.Relays()
+	relays, uses := []api.Relay{}, map[contact.Node]custody.RelayUse{}
+	for _, use := range v.Network.Relays() {
+		uses[use.Node] = use
+	}
 	for _, member := range v.Ledger.Fleet().Spec.Relays {
 		relay := api.Relay{Name: member.Name, Node: uint32(member.Node), Storage: int64(member.Storage)}
 		_, relay.Silent = v.silentRelays()[member.Node]
-		for _, use := range uses {
-			if use.Node == member.Node {
-				relay.Custody, relay.Cached, relay.AsOf = use.Custody, use.Cached, optional(use.AsOf, true)
-				report, _ := wire.Decode[message.Report](use.Status) // it may have sent none yet
-				relay.Reserved, relay.Version, relay.Problem = use.Reserved, report.Version, api.Excerpt(strings.Join(report.Problems, "; "))
-			}
+		use, known := uses[member.Node]
+		if known {
+			relay.Custody, relay.Cached, relay.AsOf = use.Custody, use.Cached, optional(use.AsOf, true)
+			report, _ := wire.Decode[message.Report](use.Status) // it may have sent none yet
+			relay.Reserved, relay.Version, relay.Problem = use.Reserved, report.Version, api.Excerpt(strings.Join(report.Problems, "; "))
 		}
 		relays = append(relays, relay)
 	}
