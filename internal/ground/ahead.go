@@ -128,13 +128,11 @@ func (p *prospects) next() {
 		}
 		t := p.trialOf(p.due[0])
 		t.due = false
-		for _, pair := range p.ledger.PairsOf(p.due[0]) {
-			looked++
-			if pair.Newest().Generation < t.generation {
-				p.tell(pair, t)
-				told++
-			}
+		behind, all := p.ledger.PairsBehind(p.due[0], t.generation)
+		for _, pair := range behind {
+			p.tell(pair, t)
 		}
+		looked, told = looked+all, len(behind)
 	}
 	p.pausing = told+len(p.due) > 0
 	if p.pausing {

@@ -153,6 +153,7 @@ func (r *retention) pick(chosen func(digest.Sum) bool) (picked []digest.Sum) {
 	slices.Values(r.planned())(take)
 	r.updateCrates("") // the follower may be behind
 	r.boxed.all(take)
+	ledger.SurveyAll(r.ledger)
 	for _, app := range r.ledger.Apps() {
 		slices.Values(r.ledger.Releases(app))(take)
 	}

@@ -26,6 +26,8 @@ const (
 	// catchUpRate is the bytes of notices that a returning sibling is sent in a
 	// second. Given all at once it could fall so far behind as to lose its session.
 	catchUpRate = 16 << 20
+	// noticeCost is the least that a notice counts for, since even a small one must be verified.
+	noticeCost = 4 << 10
 )
 
 // siblings keeps a site's replicas alike. All three hear a radio, so this is
@@ -210,7 +212,7 @@ func (s *siblings) catchUp(peer lan.Peer) {
 			return
 		}
 		s.send(peer, siblingMessage{Notice: (*missed)[0]})
-		sent += len((*missed)[0])
+		sent += max(len((*missed)[0]), noticeCost)
 	}
 	*missed = nil
 }

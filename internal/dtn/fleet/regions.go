@@ -42,13 +42,7 @@ func (f *Fleet) findRegions() {
 			s.Region.Clusters = []*Site{s}
 		}
 	}
-	for _, relay := range f.Relays {
-		for _, next := range relay.Onward {
-			if next.Region != nil {
-				join(relay.Region, next.Region)
-			}
-		}
-	}
+	joinLinked(f.Relays)
 	if f.Self == f.Ground {
 		for _, whole := range f.Regions() {
 			if len(whole.Clusters)-len(whole.Relays) > f.Bounds.Joined {
@@ -86,6 +80,42 @@ func (f *Fleet) Regions() (regions []*Region) {
 func (s *Site) joinPeers() {
 	for _, r := range s.Regions {
 		r.Peers = append(r.Peers, s)
+	}
+}
+
+// joinLinked is join for each link of some relays. It moves every site once, since thousands of relays may form one chain.
+func joinLinked(relays []*Site) {
+	within, parts := map[*Region]*Region{}, map[*Region][]*Region{}
+	var whole func(*Region) *Region
+	whole = func(r *Region) *Region {
+		if within[r] == nil {
+			return r
+		}
+		within[r] = whole(within[r])
+		return within[r]
+	}
+	for _, relay := range relays {
+		for _, next := range relay.Onward {
+			if next.Region == nil {
+				continue
+			}
+			if into, from := whole(relay.Region), whole(next.Region); into != from {
+				within[from], parts[into] = into, append(parts[into], from)
+			}
+		}
+	}
+	var gather func(into, r *Region)
+	gather = func(into, r *Region) {
+		own := parts[r]
+		delete(parts, r)
+		for _, part := range own {
+			join(into, part)
+			gather(into, part)
+		}
+	}
+	for _, relay := range relays {
+		root := whole(relay.Region)
+		gather(root, root)
 	}
 }
 

@@ -80,6 +80,9 @@ func (l *Ledger) load(state disk.Reader, skipped func(prefix string) bool) {
 	for _, c := range l.caches(func(string) bool { return true }) {
 		if skipped(c.prefix) {
 			continue
+		} else if c.prefix == pairPrefix {
+			loadPairs(l)
+			continue
 		}
 		var keys []string
 		var data [][]byte

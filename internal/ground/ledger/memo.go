@@ -148,9 +148,14 @@ func (l *Ledger) extentOf(app *App) extent {
 	l.memo.Lock()
 	defer l.memo.Unlock()
 	e, known := l.memo.extents[app.Name]
-	if known {
-		return e
+	if !known {
+		e = measureExtent(l, app)
+		l.memo.extents[app.Name] = e
 	}
+	return e
+}
+
+func measureExtent(l *Ledger, app *App) (e extent) {
 	e.held = map[digest.Sum]bool{}
 	for pair := range l.pairsOf(app) {
 		e.largest = max(e.largest, pair.Steps[len(pair.Steps)-1].Size)
@@ -169,7 +174,6 @@ func (l *Ledger) extentOf(app *App) extent {
 	}
 	slices.SortFunc(e.releases, digest.Sum.Compare)
 	e.releases = slices.Compact(e.releases)
-	l.memo.extents[app.Name] = e
 	return e
 }
 
@@ -183,6 +187,21 @@ func (l *Ledger) Survey(apps []*App) []*App {
 		}
 	}
 	return apps
+}
+
+// SurveyAll readies Releases for every app at once, on several cores.
+func SurveyAll(l *Ledger) {
+	l.memo.Lock()
+	defer l.memo.Unlock()
+	apps := slices.DeleteFunc(l.Apps(), func(app *App) bool {
+		_, known := l.memo.extents[app.Name]
+		return known
+	})
+	extents := make([]extent, len(apps))
+	each(l, len(apps), func(i int) { extents[i] = measureExtent(l, apps[i]) })
+	for i, app := range apps {
+		l.memo.extents[app.Name] = extents[i]
+	}
 }
 
 // Releases lists those that the ground must keep for an app, in order.

@@ -87,6 +87,9 @@ func (l *Ledger) loadPages(pair, last *Pair, stale func(key string) bool) {
 }
 
 func withPages[T any](l *Ledger, pair *Pair, list string, count int, rest, last []T, stale func(key string) bool) []T {
+	if count == 0 {
+		return slices.Clip(rest)
+	}
 	lists := make([][]T, count, count+1)
 	for page := range lists {
 		if key, end := pageKey(pair, list, page), (page+1)*pageLength; stale(key) || end > len(last) {

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"slices"
+	"strings"
 
 	"lodestar/api"
 )
@@ -21,5 +22,13 @@ func reachOf(caller api.Caller, app string) (patterns []string) {
 	return slices.Compact(patterns)
 }
 
-// PairsOf lists the pairs of an app that has been deployed, in order of cluster.
-func (l *Ledger) PairsOf(app string) []*Pair { return l.sortedPairsOf(l.apps[app]) }
+// PairsBehind lists, in order of cluster, an app's pairs whose newest generation is below one. It also counts them all.
+func (l *Ledger) PairsBehind(app string, generation uint64) (behind []*Pair, all int) {
+	for pair := range l.pairsOf(l.apps[app]) {
+		if pair.Steps[len(pair.Steps)-1].Generation < generation {
+			behind = append(behind, pair)
+		}
+	}
+	slices.SortFunc(behind, func(a, b *Pair) int { return strings.Compare(a.Cluster, b.Cluster) })
+	return behind, len(l.apps[app].clusters)
+}

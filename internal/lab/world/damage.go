@@ -48,7 +48,13 @@ func (d *Disk) Damaged(volume string) (found bool) {
 func (d *Disk) StopOnDamage(found func()) { d.onDamage = found }
 
 func (k kv) read(it item) {
-	if d := k.process.host.disk; it.damaged && k.name == StateVolume && d.onDamage != nil && !k.process.dead {
+	if !it.damaged {
+		return
+	}
+	k.reading.Lock()
+	defer k.reading.Unlock()
+	d := k.process.host.disk
+	if k.name == StateVolume && d.onDamage != nil && !k.process.dead {
 		k.process.dead = true
 		d.host.world.After(0, d.onDamage)
 	}

@@ -175,8 +175,7 @@ func (k kv) Scan(prefix string, visit func(key string, value []byte) bool) {
 }
 
 func (k kv) ScanFrom(prefix, start string, visit func(key string, value []byte) bool) {
-	outer := k.scanned
-	k.scanned = k.items
+	defer k.beginScan()()
 	k.items.AscendGreaterOrEqual(item{key: max(prefix, start)}, func(it item) bool {
 		if !strings.HasPrefix(it.key, prefix) {
 			return false
@@ -184,7 +183,6 @@ func (k kv) ScanFrom(prefix, start string, visit func(key string, value []byte) 
 		k.read(it)
 		return visit(it.key, it.value)
 	})
-	k.scanned = outer
 }
 
 func (k kv) Freeze() disk.Frozen {

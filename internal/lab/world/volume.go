@@ -5,6 +5,7 @@ import (
 	"hash/maphash"
 	"maps"
 	"slices"
+	"sync"
 
 	"github.com/google/btree"
 
@@ -69,9 +70,11 @@ func (t *table) AscendGreaterOrEqual(from item, visit btree.ItemIteratorG[item])
 
 // volume is ordered keys, with what it takes to undo the unsynced batches.
 type volume struct {
-	name     string
-	items    store
-	scanned  store // being scanned, so a write must go to a copy
+	name  string
+	items store
+	// reading is held for what a read changes, since those within Each run at once.
+	reading  sync.Mutex
+	scanned  []store // being scanned, so a write must go to a copy
 	unsynced [][]replaced
 	// lastSynced can undo the last batches that are on disk.
 	lastSynced  [][]replaced
@@ -107,8 +110,21 @@ func (r *recent) share(value []byte) []byte {
 	return *slot
 }
 
+func (v *volume) beginScan() (end func()) {
+	v.reading.Lock()
+	defer v.reading.Unlock()
+	items := v.items
+	v.scanned = append(v.scanned, items)
+	return func() {
+		v.reading.Lock()
+		defer v.reading.Unlock()
+		at := slices.Index(v.scanned, items)
+		v.scanned = slices.Delete(v.scanned, at, at+1)
+	}
+}
+
 func (v *volume) apply(changes []disk.Change, written *recent) {
-	if v.scanned == v.items {
+	if slices.Contains(v.scanned, v.items) {
 		v.items = v.items.clone()
 	}
 	batch := make([]replaced, len(changes))

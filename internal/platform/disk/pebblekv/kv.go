@@ -27,6 +27,8 @@ type KV struct {
 
 	// overlay holds each change until Pebble has it.
 	overlay *btree.BTreeG[change]
+	// cloning lets the calls of Loop.Each scan at once.
+	cloning sync.Mutex
 	batches uint64
 	// users counts the KV itself, until it is closed, and each that is frozen.
 	users atomic.Int64
@@ -105,7 +107,10 @@ func (kv *KV) Scan(prefix string, visit func(string, []byte) bool) { kv.ScanFrom
 
 // ScanFrom is Scan without the keys before start. It sees no write made by visit.
 func (kv *KV) ScanFrom(prefix, start string, visit func(string, []byte) bool) {
-	reader{kv.db, kv.overlay.Clone(), kv.must}.ScanFrom(prefix, start, visit)
+	kv.cloning.Lock()
+	overlay := kv.overlay.Clone()
+	kv.cloning.Unlock()
+	reader{kv.db, overlay, kv.must}.ScanFrom(prefix, start, visit)
 }
 
 // Write applies a batch atomically.
