@@ -217,3 +217,21 @@ func TestARestartedRelaySoonHearsWhatItsClusterHas(t *testing.T) {
 		t.Errorf("7 s of pieces took %v", took)
 	}
 }
+
+func TestADiskThatWasFullForSecondsCostsSeconds(t *testing.T) {
+	t.Parallel()
+	windows := []window{{a: ground, b: 2}, {a: 2, b: 10}}
+	for i := range windows {
+		windows[i].end, windows[i].rate, windows[i].delay = minutesADay, 10*mb, 10*time.Millisecond
+	}
+	net := newNetwork(t, ample, windows)
+	net.runUntil(10)
+	began, patch := net.Now(), net.patch(60*mb)
+	net.After(time.Second, func() { net.hosts[2].Disk().SetFull(true) })
+	net.After(6*time.Second, func() { net.hosts[2].Disk().SetFull(false) })
+	net.ship(10, net.job("maps", message.Routine, patch))
+	net.mustArrive(10, patch, 120)
+	if took := net.Now() - began; took > 25*time.Second {
+		t.Errorf("6 s of pieces took %v", took)
+	}
+}

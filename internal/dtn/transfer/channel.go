@@ -6,6 +6,7 @@ package transfer
 import (
 	"time"
 
+	"lodestar/internal/dtn/contact"
 	"lodestar/internal/dtn/fleet"
 	"lodestar/internal/dtn/flood"
 	"lodestar/internal/dtn/link"
@@ -20,8 +21,8 @@ import (
 const (
 	// repairTime is how long into a contact a link may take to mend a bundle.
 	repairTime = 5 * time.Minute
-	// refusalPause is how long a neighbour that had no room is left alone.
-	refusalPause = 2 * time.Minute
+	// refusalPause is how long a neighbour that keeps having no room is left alone. The first pause is shorter.
+	refusalPause, firstRefusalPause = 2 * time.Minute, 2 * time.Second
 	// ClosingTime is how long before a contact's end the last news is sent.
 	ClosingTime = 20 * time.Second
 )
@@ -155,10 +156,25 @@ func (c *Channel) refused(f *Flight) {
 		if now >= c.refusedUntil || f.Class < c.refusedClass {
 			c.refusedClass = f.Class
 		}
-		c.refusedUntil = now + refusalPause
+		if now >= c.refusedUntil {
+			c.refusedFor = nextRefusalPause(c, now)
+		}
+		c.refusedUntil = now + c.refusedFor
 		c.Drop(f)
 		c.end.Changed(c.peer)
 	}
+}
+
+// nextRefusalPause doubles while refusals follow each other. Each try wastes a round trip of the link, which matters if that is paid for or has a budget.
+func nextRefusalPause(c *Channel, now time.Duration) time.Duration {
+	f := c.end.Fleet
+	switch {
+	case f.FreeRate(f.Self, c.peer) < contact.MaxRate:
+		return refusalPause
+	case c.refusedFor != 0 && now-c.refusedUntil < refusalPause:
+		return min(2*c.refusedFor, refusalPause)
+	}
+	return min(firstRefusalPause+8*c.peer.Contact.Delay, refusalPause)
 }
 
 // Paused is how long pieces of a class must wait, after a refusal.

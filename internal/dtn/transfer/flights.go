@@ -50,6 +50,8 @@ type flights struct {
 	// Classes from refusedClass down are held back until refusedUntil.
 	refusedClass link.Class
 	refusedUntil time.Duration
+	// refusedFor is the last such pause.
+	refusedFor time.Duration
 	// lastRefused is the number of the piece that a cluster's leader refused last.
 	lastRefused uint64
 	repeatAlarm *loop.Alarm
