@@ -77,7 +77,7 @@ The last three fixes, of undone commits, came after the fault run and the cases,
 | 92200539 | A stateful replica started without its data. **The checker's:** a `retire` had moved it, and the site then lost every disk and answered for the request's repeat. The checker took that answer's time for the first |
 | 92200995 | A release started that was neither intended nor good. **The checker's:** a rollback undid a deploy that had never begun, so the cluster went on with its stuck first install |
 | 92201329 | An instance restarted under a hold. **The checker's:** under `maxSurge` its successor had started before the hold, and only the old one's stop came after |
-| 92201690 | A site was put back, and nobody noticed. **The lab's:** the site noticed at its next contact, in the run's tail, where the lab had stopped looking |
+| 92201690 | A site was put back, and nobody noticed. **The lab's:** the site noticed at its next contact, in the run's tail, where the lab had stopped looking. With other timing the same case showed **a fault of the product's,** now fixed: an image from while the site awaited the ground passed for a newly emptied disk if it had already heard of its epoch. Nothing older started, but no alert said that its data was old |
 | 92200407 | Nothing started, though nothing was forgotten. **The checker's:** a lone controller was cut off from before its site grew until it lost its disk, so it had still been the only voter |
 | 92201269 | The last serving replica was stopped. **The checker's:** it was the only one with room, since another app on probation kept the GPUs for its revert |
 | 92201165 | A generation waits with no cause. **The checker's:** code was rolled back to a commit whose model that site had never had, and status said so |

@@ -199,6 +199,7 @@ func (o *Office) RequestEpoch(post func(kind message.Kind, to contact.Node, key 
 	ask := func(nonce uint64) {
 		epoch := max(o.group.Status().HighestEpoch, site.Log.Epoch, site.Declared, o.keeper.App(message.Rest).Owed())
 		request := message.EpochRequest{Nonce: nonce, Epoch: epoch, Report: report(), Stalled: nonce == 0, Program: level.Top, Disk: diskOf(o, nonce)}
+		request.Logless = request.Disk != 0 && o.group.Status().HighestEpoch == 0
 		post(message.KindEpochRequest, o.config.Ground, keyOf(nonce), wire.Encode(request))
 	}
 	if nonce := o.epochRequest.nonce; nonce != 0 || o.stalled {

@@ -34,7 +34,7 @@ func noteDisk(site *Site, request message.EpochRequest) (wentBack bool) {
 	if request.Disk != site.Emptied.Disk {
 		site.Emptied = EmptiedDisk{request.Disk, site.Issued}
 	}
-	return site.Report.Epoch >= site.Emptied.Epoch && request.Epoch < site.Emptied.Epoch
+	return site.Report.Epoch >= site.Emptied.Epoch && (request.Epoch < site.Emptied.Epoch || request.Logless)
 }
 
 // HeardRequest is the newest copy heard of an epoch request, which its controller repeats.

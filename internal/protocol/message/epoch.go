@@ -24,6 +24,8 @@ type EpochRequest struct {
 	Program level.Level `cbor:"810,keyasint,omitempty"`
 	// Disk names the state of a site's only controller, by the first nonce that it drew. An image of that state has the same.
 	Disk uint64 `cbor:"811,keyasint,omitempty"`
+	// Logless is set if that state has never had a log, though its keeper may have heard of an epoch.
+	Logless bool `cbor:"812,keyasint,omitempty"`
 }
 
 // Epoch answers an EpochRequest, under the empty key. The cluster ignores it if it has
