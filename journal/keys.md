@@ -60,6 +60,7 @@ So a client that trusts the fleet's authority says so through ALPN. A bad pair i
 ## Dry runs
 Letting every viewer try one would tell it whether a guess at a secret is right. A new role would leave its holder with no rights on a replica of 3.1.
 So it is a flag on a viewer's grant, and only the server's routes that save nothing read it (`server/dry_runs.go`). The ledger's rules do not know of it.
+Such a token sends a fixed text for a secret that it lacks, and the ground compares by the fingerprint that the cluster has. A deployer's dry run still fails without the secret, since pipelines rely on that check.
 
 ## The metrics' port
 Only the ground knows operators' tokens, and its metrics matter most when it has no majority. So there is one token for scrapers, whose hash is in each `keys` file.

@@ -1,9 +1,12 @@
 package main
 
 import (
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"lodestar/internal/protocol/spec"
 )
 
 func TestATokenForDryRunsSavesNothing(t *testing.T) {
@@ -30,4 +33,27 @@ func TestATokenForDryRunsSavesNothing(t *testing.T) {
 	if after := s.run("history base", 0) + s.run("history hello", 0); strings.Count(after, "\n") != strings.Count(before, "\n") {
 		t.Errorf("the history was\n%s\nand is\n%s", before, after)
 	}
+}
+
+func TestATokenForDryRunsNeedsNoSecret(t *testing.T) {
+	t.Parallel()
+	s, dir := newStation(t), t.TempDir()
+	const onMars, secrets = "{clusters: [mars]}", "  secrets: {COMMON: {env: COMMON}, OWN: {file: keys/$(LODESTAR_CLUSTER)}}\n"
+	file, key := writeApplied(t, dir, "web", onMars, secrets), write(t, filepath.Join(dir, "keys/mars"), "of mars")
+	apply, review := "apply --set all -f "+dir, s.as("review", "viewer --dry-runs")
+	s.with("COMMON=sesame").run(apply, 0)
+	review.with("COMMON=another").run(apply+" --dry-run", 0, "secrets.COMMON")
+
+	must(0, os.Remove(key))
+	review.run(apply+" --dry-run", 0, "taken to be unchanged", "1 unchanged")
+	review.with("COMMON=").run(apply+" --dry-run", 0, "1 unchanged")
+	s.run(apply+" --dry-run", 2, "COMMON is not set")
+	writeApplied(t, dir, "web", onMars, strings.Replace(secrets, "{COMMON", "{NEW: {env: NEW}, COMMON", 1)+"  env: {A: b}\n")
+	for _, line := range []string{apply, "deploy -f " + file} {
+		if said := review.run(line+" --dry-run", 0, "env.A, secrets.NEW"); strings.Contains(said, "secrets.COMMON") || strings.Contains(said, "secrets.OWN") {
+			t.Error(said)
+		}
+	}
+	write(t, key, spec.Unread)
+	s.with("COMMON=sesame", "NEW=one").run(apply, 2, "only a dry run allows")
 }

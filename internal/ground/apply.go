@@ -65,7 +65,7 @@ func (g *Ground) compareAll(caller api.Caller, comparison api.Comparison, sameCo
 func (g *Ground) warningsOf(view status.View, deploy api.Submission, clusters []string) api.Warnings {
 	warnings := view.SpecWarnings(deploy.Spec)
 	next := ledger.Generation{Number: math.MaxUint64}
-	next.Fingerprints, next.OwnFingerprints = g.fingerprints(deploy, clusters)
+	next.Fingerprints, next.OwnFingerprints = g.fingerprints(view.Ledger, deploy, clusters)
 	for _, cluster := range clusters {
 		site, _ := view.Ledger.Fleet().Cluster(cluster)
 		next.Spec = deploy.Spec.For(cluster, site.Labels)
@@ -101,7 +101,7 @@ func (g *Ground) compare(book *ledger.Ledger, caller api.Caller, deploy api.Subm
 	}
 	difference.Targeted, difference.Newest = clusters, book.Latest(deploy.App)
 	var given ledger.Generation
-	given.Fingerprints, given.OwnFingerprints = g.fingerprints(deploy, clusters)
+	given.Fingerprints, given.OwnFingerprints = g.fingerprints(book, deploy, clusters)
 	origins, halted := map[uint64]ledger.Generation{}, map[uint64]bool{}
 	untried := map[string]uint64{}
 	for _, cluster := range clusters {

@@ -115,7 +115,7 @@ func checkOwnValues(book *ledger.Ledger, submission api.Submission, clusters []s
 
 // fingerprints tell whether secrets have changed, which their sealed forms cannot.
 // They are keyed, so that a backup of the ledger does not let anyone test guesses.
-func (g *Ground) fingerprints(deploy api.Submission, clusters []string) (common ledger.Fingerprints, own map[string]ledger.Fingerprints) {
+func (g *Ground) fingerprints(book *ledger.Ledger, deploy api.Submission, clusters []string) (common ledger.Fingerprints, own map[string]ledger.Fingerprints) {
 	// A cluster's name is among what is hashed, so nothing shows which clusters share a value.
 	of := func(secrets spec.Secrets, where ...string) ledger.Fingerprints {
 		prints := ledger.Fingerprints{}
@@ -132,9 +132,36 @@ func (g *Ground) fingerprints(deploy api.Submission, clusters []string) (common 
 		if secrets := deploy.ClusterSecrets[cluster]; len(secrets) > 0 {
 			own[cluster] = of(secrets, cluster)
 		}
+		if wanted := wantedInPlaceOfUnread(book, deploy, cluster); len(wanted) > 0 {
+			own[cluster] = maps.Collect(maps.All(own[cluster]))
+			maps.Copy(own[cluster], wanted)
+		}
 	}
 	if len(own) > 0 {
 		common[ledger.AllOwn] = digest.Of(wire.Encode(own)).Short()
 	}
 	return common, own
+}
+
+// wantedInPlaceOfUnread has the fingerprints that a cluster has now, of the secrets that a dry run lacks.
+func wantedInPlaceOfUnread(book *ledger.Ledger, deploy api.Submission, cluster string) ledger.Fingerprints {
+	pair, secrets := book.Pair(cluster, deploy.App), deploy.SecretsOn(cluster)
+	if pair == nil || !hasUnread(secrets) {
+		return nil
+	}
+	wanted := book.OriginOf(cluster, deploy.App, pair.Newest()).FingerprintsOn(cluster)
+	maps.DeleteFunc(wanted, func(name string, _ digest.Short) bool { return secrets[name] != spec.Unread })
+	return wanted
+}
+
+func hasUnread(secrets spec.Secrets) bool {
+	return slices.Contains(slices.Collect(maps.Values(secrets)), spec.Unread)
+}
+
+// checkRead refuses to save what only stands for a secret.
+func checkRead(deploy api.Submission, clusters []string, earnest bool) *api.Error {
+	if earnest && deploy.HasSecrets() && slices.ContainsFunc(clusters, func(cluster string) bool { return hasUnread(deploy.SecretsOn(cluster)) }) {
+		return api.Errorf(api.Invalid, "a secret has not been read, which only a dry run allows")
+	}
+	return nil
 }

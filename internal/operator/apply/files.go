@@ -48,7 +48,12 @@ type Stray struct {
 }
 
 // Read takes one app file, or all that are under a directory. It fails if any has a mistake.
-func Read(path string) (Directory, error) { return read(path, readFile) }
+func Read(path string) (Directory, error) { return ReadWith(path, spec.ReadApp) }
+
+// ReadWith is Read with another way to read each file.
+func ReadWith(path string, readApp func(path string) (spec.AppFile, error)) (Directory, error) {
+	return read(path, func(path, name string) (File, error) { return readFile(path, name, readApp) })
+}
 
 // ReadBuilds is Read for what saves no generation. It leaves every secret empty, and a file may lack its targets and its artifact.
 func ReadBuilds(path string) (Directory, error) {
@@ -129,8 +134,8 @@ func Join(errs []error) error {
 	return errors.Join(errs...)
 }
 
-func readFile(path, name string) (File, error) {
-	file, err := spec.ReadApp(path)
+func readFile(path, name string, readApp func(path string) (spec.AppFile, error)) (File, error) {
+	file, err := readApp(path)
 	switch {
 	case err != nil:
 	case file.Spec.Targets.IsZero():

@@ -15,7 +15,6 @@ import (
 
 	"lodestar/api"
 	"lodestar/internal/platform/exit"
-	"lodestar/internal/protocol/spec"
 )
 
 func init() { register(newDeploy) }
@@ -55,7 +54,7 @@ func newDeploy(term *terminal) *cobra.Command {
 }
 
 func (o *deployOptions) deploy(cmd *cobra.Command, term *terminal, client *api.Client) error {
-	file, err := spec.ReadApp(o.file)
+	file, err := appReader(cmd.Context(), term, client, o.dryRun)(o.file)
 	if err != nil {
 		return err
 	}

@@ -113,6 +113,9 @@ func (f AppFile) sources(path string) []string {
 // command line can give one.
 func ReadApp(path string) (AppFile, error) { return readApp(path, SecretSource.read) }
 
+// ReadAppToPreview is ReadApp with Unread for each secret that is not there.
+func ReadAppToPreview(path string) (AppFile, error) { return readApp(path, SecretSource.readIfThere) }
+
 // ReadAppToSign is ReadApp with every secret empty, since a signature covers only their names.
 func ReadAppToSign(path string) (AppFile, error) {
 	return readApp(path, func(SecretSource, string) (string, error) { return "", nil })

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"maps"
 	"os"
 	"slices"
@@ -31,6 +32,19 @@ func (*SecretSource) UnmarshalText([]byte) error { return errNoSource }
 
 var errNoSource = errors.New("expected {file: PATH} or {env: VARIABLE}")
 
+// Unread stands, in a dry run, for a secret that its caller does not have. The ground takes it to be unchanged, and saves no deploy with it.
+const Unread = "(lodestar has not read this secret)"
+
+var errUnset = errors.New("is not set")
+
+func (s SecretSource) readIfThere(appFile string) (string, error) {
+	value, err := s.read(appFile)
+	if errors.Is(err, errUnset) || errors.Is(err, fs.ErrNotExist) || err == nil && value == "" { // a pipeline's missing secret is empty
+		return Unread, nil
+	}
+	return value, err
+}
+
 func (s SecretSource) read(appFile string) (string, error) {
 	if (s.File == "") == (s.Env == "") {
 		return "", errNoSource
@@ -38,7 +52,7 @@ func (s SecretSource) read(appFile string) (string, error) {
 	if value, ok := os.LookupEnv(s.Env); ok {
 		return value, nil
 	} else if s.Env != "" {
-		return "", fmt.Errorf("%s is not set", s.Env)
+		return "", fmt.Errorf("%s %w", s.Env, errUnset)
 	}
 	file, err := os.Open(Beside(appFile, s.File))
 	if err != nil {
