@@ -206,6 +206,7 @@ From the changelog and the manual.
 |---|---|---|
 | P700 | Another computer checks each builder's patch, and a replica every urgent one | Rules `maker-is-not-checker`, `replica-checks-urgent` |
 | P701 | A builder or a lending machine that dies, hangs or is wrong costs only time. No site rejects a patch for it | Rules `no-patch-is-rejected`, `files-whole`, `converges` in `sharing` |
+| P758 | A patch's first parts may leave while it is made, but no site builds a release from it before all has passed the check. A death in between costs only time | Rules `applied-was-checked`, `no-patch-is-rejected`, `files-whole`, `converges` in `parts` |
 | P702 | A machine is lent only what it may run, and nothing while it is drained | Rule `lender-may-see` |
 | P703 | It decodes at the lowest priority | Rule `decoder-yields` |
 | P704 | `deploy` pulls no layer that one of the app's last twelve releases has | Rule `known-layer-stays` |
