@@ -37,9 +37,9 @@ type ApplyOptions struct {
 	Await func(size int) error
 	// Delegate, if set, may have other computers decode. A failure may then be theirs.
 	Delegate Delegate
-	// Decoded, if set, is told from time to time how long a start of the patch has gone to the sink, whole. It
-	// stops at the first unit that has parts of an archive, since those are only seen to be right at the end.
-	Decoded func(bytes int64)
+	// Decoded, if set, is told from time to time how long a start of the patch has been decoded. sunk says that
+	// all of it has gone to the sink, as an archive's members do only at the end.
+	Decoded func(bytes int64, sunk bool)
 }
 
 // Apply reads a patch and returns its target. held must include every release

@@ -10,7 +10,9 @@ import (
 type progress struct {
 	patch io.Reader
 	read  int64
-	tell  func(bytes int64)
+	tell  func(bytes int64, sunk bool)
+	// hasMembers is set from the first unit with some of an archive.
+	hasMembers bool
 
 	mu sync.Mutex
 	// open are the units from the first that has not been told of.
@@ -18,8 +20,8 @@ type progress struct {
 }
 
 type openRange struct {
-	end  int64
-	done bool
+	end        int64
+	sunk, done bool
 }
 
 func (p *progress) Read(buf []byte) (int, error) {
@@ -33,19 +35,17 @@ func (p *progress) track(work func() error, runs []freshRun, buffered int) func(
 	if p.tell == nil {
 		return work
 	}
-	own := &openRange{end: p.read - int64(buffered)}
+	p.hasMembers = p.hasMembers || slices.ContainsFunc(runs, func(r freshRun) bool { return !r.owner.isFile() })
+	own := &openRange{end: p.read - int64(buffered), sunk: !p.hasMembers}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.open = append(p.open, own)
-	if slices.ContainsFunc(runs, func(r freshRun) bool { return !r.owner.isFile() }) {
-		return work
-	}
 	return func() error {
 		err := work()
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		for own.done = err == nil; len(p.open) > 0 && p.open[0].done; p.open = p.open[1:] {
-			p.tell(p.open[0].end)
+			p.tell(p.open[0].end, p.open[0].sunk)
 		}
 		return err
 	}

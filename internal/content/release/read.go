@@ -64,14 +64,23 @@ type pendingFile struct {
 	node *node
 	open func() (io.ReadCloser, error)
 	at   origin
+	size int64
 }
+
+// longCut is the size of a file that takes some 20 ms to cut.
+const longCut = 32 << 20
 
 // cutAll reads files in parallel.
 func cutAll(ctx context.Context, files []pendingFile, hashers *hashers) error {
 	group, ctx := errgroup.WithContext(ctx)
 	queue := make(chan pendingFile, len(files))
-	for _, file := range files {
-		queue <- file
+	// One goroutine cuts a file, so a large one that came last would leave the others idle.
+	for _, large := range []bool{true, false} {
+		for _, file := range files {
+			if file.size >= longCut == large {
+				queue <- file
+			}
+		}
 	}
 	close(queue)
 	for range min(workers(), len(files)) {
@@ -149,7 +158,7 @@ func readDir(ctx context.Context, root string, files *tree, hashers *hashers) er
 		}
 		if err == nil && node.kind == File {
 			seen[inodeOf(info)] = name
-			pending = append(pending, pendingFile{node, func() (io.ReadCloser, error) { return os.Open(full) }, origin{path: full}})
+			pending = append(pending, pendingFile{node, func() (io.ReadCloser, error) { return os.Open(full) }, origin{path: full}, info.Size()})
 		}
 		return errors.Join(err, ctx.Err())
 	})

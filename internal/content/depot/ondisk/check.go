@@ -24,8 +24,8 @@ import (
 
 // rehearse applies a patch as a cluster with only its bases would. A bad one would otherwise
 // be found out only there, and cost a round trip. passed, unless it is nil,
-// is told how long a start of the patch has given chunks of the target, and nothing else.
-func rehearse(ctx context.Context, d *Depot, written io.Reader, target *release.Manifest, bases []*release.Manifest, wanted []release.Chunk, passed func(bytes int64)) error {
+// is a patch.ApplyOptions.Decoded that falls silent at the first chunk which is not the target's.
+func rehearse(ctx context.Context, d *Depot, written io.Reader, target *release.Manifest, bases []*release.Manifest, wanted []release.Chunk, passed func(bytes int64, sunk bool)) error {
 	cluster := &rehearsal{source: d.store, wanted: release.SetOf(wanted), has: release.ChunksOf(bases...), passed: passed}
 	built, err := d.decode(ctx, written, bases, cluster, cluster)
 	if err != nil {
@@ -45,14 +45,14 @@ type rehearsal struct {
 	wanted, has *release.Set
 	// strayed is set once the patch has given a chunk that is in neither.
 	strayed bool
-	passed  func(bytes int64)
+	passed  func(bytes int64, sunk bool)
 }
 
-func (r *rehearsal) decoded(bytes int64) {
+func (r *rehearsal) decoded(bytes int64, sunk bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.passed != nil && !r.strayed {
-		r.passed(bytes)
+		r.passed(bytes, sunk)
 	}
 }
 

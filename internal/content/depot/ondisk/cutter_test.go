@@ -86,7 +86,7 @@ func TestNoPartPassesFromWhereAPatchGivesOtherBytes(t *testing.T) {
 	_, err := patch.Make(t.Context(), &made, target.Manifest, target, patch.MakeOptions{Effort: patch.Raw})
 	ok(t, err)
 	check := func(claimed *sample) (passed int64, err error) {
-		err = rehearse(t.Context(), ground.Depot, bytes.NewReader(made.Bytes()), claimed.Manifest, nil, claimed.Chunks(), func(bytes int64) { passed = bytes })
+		err = rehearse(t.Context(), ground.Depot, bytes.NewReader(made.Bytes()), claimed.Manifest, nil, claimed.Chunks(), func(bytes int64, _ bool) { passed = bytes })
 		return passed, err
 	}
 	if passed, err := check(target); err != nil || passed != int64(made.Len()) {

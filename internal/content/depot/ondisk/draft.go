@@ -195,7 +195,12 @@ func (j job) draftFrom(write func(context.Context, io.Writer) error, order depot
 		if passed {
 			return nil
 		}
-		return rehearse(ctx, j.Depot, written.Reader(ctx), j.target, j.bases, j.wanted, checked.raise)
+		return rehearse(ctx, j.Depot, written.Reader(ctx), j.target, j.bases, j.wanted, func(bytes int64, sunk bool) {
+			// An archive's members can be compared with nothing until the end, so a builder's wait for that.
+			if sunk || order.Builder == "" {
+				checked.raise(bytes)
+			}
+		})
 	})
 	if err := both.Wait(); err != nil {
 		draft.Discard()
