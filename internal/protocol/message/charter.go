@@ -77,7 +77,7 @@ type PublicKeys struct {
 
 // Origin is where the site's signing.Roll starts from.
 func (m Member) Origin() signing.Origin {
-	return signing.Origin{Site: m.Node, Key: m.Keys.Signing, Derived: !m.Keys.Ticketed}
+	return signing.Origin{Site: m.Node, Key: m.Keys.Signing, Derived: !m.Keys.Ticketed, Ground: m.Role == Ground}
 }
 
 // Member finds a site by its node number.

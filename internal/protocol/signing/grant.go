@@ -96,7 +96,7 @@ type KeyChange struct {
 	Members []Key `cbor:"5,keyasint,omitempty"`
 	// Machines ends these holders, or crew tickets. They never had the site's key, so that stays.
 	Machines []Key `cbor:"6,keyasint,omitempty"`
-	// Rotation has each member make a successor, and the ground a new key for the site, when it is above all before it.
+	// Rotation has each member make a successor, and the ground a new key for the site, when it changes the highest.
 	Rotation uint32 `cbor:"7,keyasint,omitempty"`
 	// Certificates ends some that init wrote.
 	Certificates []Certificate `cbor:"60,keyasint,omitempty"`
@@ -131,7 +131,7 @@ type Sealed struct {
 
 // Origin is the key that a site has in the charter, which it uses until the ground draws another.
 type Origin struct {
-	Site    contact.Node
-	Key     Key
-	Derived bool
+	Site            contact.Node
+	Key             Key
+	Derived, Ground bool
 }

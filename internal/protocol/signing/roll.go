@@ -59,27 +59,35 @@ func (r Rules) Roll(origin Origin, statements []Statement) Roll {
 	for _, signer := range r.Revoked {
 		roll.formerSigners = append(roll.formerSigners, sha256.Sum256(signer.Key))
 	}
-	for _, statement := range Union(statements) {
-		site, aboutKeys := statement.Site()
-		if aboutKeys && site == origin.Site {
-			roll.read(r, statement)
-		}
+	elsewhere := func(s Statement) bool {
+		site, aboutKeys := s.Site()
+		return !aboutKeys || site != origin.Site
+	}
+	for _, one := range openAll(slices.DeleteFunc(slices.Clone(statements), elsewhere)) {
+		roll.read(r, one)
 	}
 	roll.settle()
 	return roll
 }
 
-func (r *Roll) read(rules Rules, statement Statement) {
-	claim, by, err := statement.Open()
-	switch {
-	case err != nil:
+func (r *Roll) read(rules Rules, one opened) {
+	switch statement, claim, by := one.statement, one.claim, one.by; {
 	case claim.Keys != nil && claim.Keys.Fleet == r.Fleet:
-		_, err = rules.Find(by)
-		good := err == nil
-		r.changes = append(r.changes, change{KeyChange: *claim.Keys, statement: statement, by: by, good: good, bySigner: good || slices.ContainsFunc(rules.Revoked, by.Is)})
+		_, err := rules.Find(by)
+		c := change{KeyChange: *claim.Keys, statement: statement, by: by, good: err == nil}
+		c.bySigner = c.good || slices.ContainsFunc(rules.Revoked, by.Is)
+		if !c.bySigner || by.Is(rules.Root) || !r.NeedsRoot(c.KeyChange) {
+			r.changes = append(r.changes, c)
+		}
 	case claim.Keys == nil && claim.SiteKey.Fleet == r.Fleet && by.plain() != Key{}:
 		r.siteKeys = append(r.siteKeys, drawn{*claim.SiteKey, statement, by.plain()})
 	}
+}
+
+// NeedsRoot reports whether a change is beyond a signer. One who could grant a member of the ground would be the ground,
+// with no token, and could sign the builds that it sent.
+func (o Origin) NeedsRoot(c KeyChange) bool {
+	return o.Ground && len(c.Grants)+len(c.Revoke)+len(c.Members)+len(c.Machines)+len(c.Certificates) > 0
 }
 
 // settle works out the entries from the changes.

@@ -116,7 +116,7 @@ func (r Roll) NeedsKey(ground Roll) bool {
 			return !slices.ContainsFunc(r.Entries, func(e Entry) bool { return e.Good && e.Kind == Member && (e.Inbox == to || e.Key == to) })
 		})
 	}
-	return len(r.Recipients()) > 0 && (!good || !r.KnowsAsMuchAs(key) || key.Rotation < r.Rotation || len(lacking) > 0)
+	return len(r.Recipients()) > 0 && (!good || !r.KnowsAsMuchAs(key) || key.Rotation != r.Rotation || len(lacking) > 0)
 }
 
 // SiteKeys lists those that the site has had, and their handovers. Whoever opens one can see that it is genuine.

@@ -14,6 +14,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/hiddeco/sshsig"
@@ -91,6 +92,35 @@ func (s Statement) Open() (Claim, Signer, error) {
 	return claim, by, nil
 }
 
+// opened is a statement whose signature is sound.
+type opened struct {
+	statement Statement
+	claim     Claim
+	by        Signer
+}
+
+// openAll gives the sound ones, in the order of Union, and one for each claim and signer. Anyone can
+// turn an ECDSA signature into another, so of those the shortest stands, and then the first.
+func openAll(statements []Statement) (all []opened) {
+	sameClaim := 0
+	for _, statement := range Union(statements) {
+		claim, by, err := statement.Open()
+		if err != nil {
+			continue
+		}
+		if len(all) > 0 && !bytes.Equal(all[sameClaim].statement.Claim, statement.Claim) {
+			sameClaim = len(all)
+		}
+		switch twin := slices.IndexFunc(all[sameClaim:], func(o opened) bool { return o.by.Is(by) }); {
+		case twin < 0:
+			all = append(all, opened{statement, claim, by})
+		case len(statement.Signature) < len(all[sameClaim+twin].statement.Signature):
+			all[sameClaim+twin].statement = statement
+		}
+	}
+	return all
+}
+
 // sound remembers who signed the statements that were lately checked. A roll is read again at each
 // change, and its signatures would be nine tenths of that work.
 var sound = struct {
@@ -114,6 +144,11 @@ func (s Statement) signer() (Signer, error) {
 	}
 	if err != nil {
 		return Signer{}, err
+	}
+	// None of these is signed, so anyone could make copies that differ in them. Only a key in hardware signs the rest.
+	padded := len(signature.Signature.Rest) > 0 && !strings.HasPrefix(signature.Signature.Format, "sk-")
+	if padded || signature.HashAlgorithm != sshsig.HashSHA512 || !bytes.Equal(signature.Marshal(), s.Signature) {
+		return Signer{}, errors.New("it is not in its plain form")
 	}
 	by = Signer{Key: slices.Clip(signature.PublicKey.Marshal())}
 	sound.Lock()
