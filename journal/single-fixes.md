@@ -340,3 +340,4 @@ The changelog has one line for each family of fixes. These are the lines that th
 - A crew's command that was repeated for want of an answer was audited twice, and could undo what someone had done meanwhile. It now has an id, which becomes its action's, and the keepers remember those (`TestACommandThatIsRepeatedAfterOthersAndAnElectionActsOnce`). The command of 3.1 sends none, and is as before.
 - What an archive from the console or API had beside its release was only in the replica's memory. After a restart, a link that led out was only warned of, and file capabilities were lost unsaid. It is on the disk now (`TestWhatAnArchiveHadOutlivesARestart`).
 - The lab's checker excused an injected crash during a wait only on machine 0, since it read the machine from the stop, which names none (saved seed 61001520).
+- Code that was reverted kept Files of its commit that the next commit had replaced before their verdict, and stayed down if those were bad. It now gets the last that passed (saved seed 60100021).

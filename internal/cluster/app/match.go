@@ -55,6 +55,17 @@ func (m match) good() known.PastFiles {
 	return known.PastFiles{Generation: m.files.Proven, Version: m.files.Good}
 }
 
+func (m match) prior() known.PastFiles {
+	return known.PastFiles{Generation: m.files.PriorProven, Version: m.files.Prior}
+}
+
+// neverPassed reports whether a release came between Prior and Good, and so was replaced before its verdict.
+func (m match) neverPassed(release digest.Sum) bool {
+	return slices.ContainsFunc(m.files.Pairing.Past, func(p known.PastFiles) bool {
+		return p.Version.Release == release && m.files.PriorProven < p.Generation && p.Generation < m.files.GoodOrigin()
+	})
+}
+
 func (m match) takesCurrent() bool { return m.takes(m.current()) }
 
 // choose gives the Files that the code should have, or nil if it is to keep the present release, which may be none.
@@ -68,6 +79,9 @@ func (m match) choose(present digest.Sum, b Binding) *order.Version {
 	}
 	if takesGood {
 		return files.Good
+	}
+	if m.user.Phase.TurnedBack() && m.neverPassed(present) && m.takes(m.prior()) && b.Has(files.Prior.Release) {
+		return files.Prior
 	}
 	if !present.IsZero() && !b.Lost(present) && !m.isWithdrawn(present) {
 		return nil
@@ -91,7 +105,7 @@ func (m match) isReady(present digest.Sum, b Binding) bool {
 
 // earlier lists the versions before Good that the code goes with, and that are at hand, newest first.
 func (m match) earlier(has func(digest.Sum) bool) (versions []*order.Version) {
-	past := append(slices.Clone(m.files.Pairing.Past), known.PastFiles{Generation: m.files.PriorProven, Version: m.files.Prior})
+	past := append(slices.Clone(m.files.Pairing.Past), m.prior())
 	slices.SortStableFunc(past, func(a, b known.PastFiles) int { return cmp.Compare(b.Generation, a.Generation) })
 	for _, p := range past {
 		if m.takes(p) && has(p.Version.Release) {
