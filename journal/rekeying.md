@@ -58,12 +58,15 @@ The first 300 had 19 failures.
 Two more were found by reading. Earlier keys were first sealed to the site's next key, which the ground has seen, so a stolen ground could have opened every secret in its ledger. They go only to members and inboxes.
 And a stolen ground could name a key of its own as a site's derived one, and grant itself a member with it. A node hands nothing over under an origin that it has not been installed with, unless the root has endorsed that.
 
+A review found two more. An SSH signature has fields that it does not cover, so anyone could multiply a statement that it had overheard until hellos were too large to send. Only the plain form counts now, and one for each claim and signer.
+And a stolen signer could grant itself a member of the ground through a hello, and so be the ground with no token. Only the root grants and revokes there. A signer alone can still join any other site, or shut one out, until it is replaced.
+
 RESULTS
 
 ## What differs from the plan, and what that gives up
 - **No key changes by the calendar.** A recorded hello opens with a member's key, so a daily key would have given a thief no less. Keys change by themselves on each revocation, rotation and new recipient. There is no forward secrecy, as before.
 - **The ground sees each key that it draws.** It is the other end of that traffic, and is given each secret in the clear anyway. Its disk has none.
-- **A derived key is wholly good until its site's first revocation or rotation, and then wholly over.** The plan kept it good for a wiped node's upgrade alone. That needs the ground to believe an epoch request and reports
+- **A derived key is wholly good until its site's first revocation, and then wholly over.** A rotation takes it out of use, but it still opens the new key and grants members until `--superseded` or `--derived`. The plan kept it good for a wiped node's upgrade alone. That needs the ground to believe an epoch request and reports
   under a stolen key, and relays to carry what the ground's stolen key signs. So the raise to level 4 changes no key, and cannot strand anyone. The price is that `authority.key` opens a site's traffic until then,
   that a node which joins such a site is handed the derived key, and that afterwards a site which is wholly wiped back to a package before 4.0 needs a visit. The commands refuse that unless told.
 - **One way is not enough after the ground has forgotten a revocation.** The site refuses a key that was sealed to its thief, and must be heard once.

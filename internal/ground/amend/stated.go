@@ -54,6 +54,8 @@ func checkStatement(statement signing.Statement, rules signing.Rules, charter me
 		return api.Errorf(api.Forbidden, "the statement is about another fleet")
 	case site == nil:
 		return api.Errorf(api.NotFound, "no site of the fleet has node number %d", claim.Keys.Site)
+	case !by.Is(rules.Root) && site.Origin().NeedsRoot(*claim.Keys):
+		return api.Errorf(api.Forbidden, "only this fleet's authority.key grants and revokes the ground's keys")
 	case !KeepsRolls(*site) || !KeepsRolls(charter.Ground()):
 		return tooOld(*site)
 	}

@@ -52,6 +52,9 @@ func (h *history) sign(site contact.Node, change signing.KeyChange, err error) *
 		return nil
 	}
 	statement := must(signing.Sign(h.signer, signing.Claim{Keys: &change}))
+	if h.roll(site).NeedsRoot(change) {
+		statement = h.authority.State(signing.Claim{Keys: &change})
+	}
 	h.meant = slices.Concat(h.meant, change.Revoke, change.Members)
 	h.file(statement)
 	h.work()

@@ -156,7 +156,8 @@ func (r *Ring) enrol(known *directory) *directory {
 func (r *Ring) succeed(known *directory) *directory {
 	roll, own := known.rollOf(r.private.Node), r.keeping.Own
 	latest, good := r.memberKey(roll)
-	if !good || roll.Rotation <= own.Rotation {
+	// It falls when a signer does, whose thief may have asked for the highest.
+	if !good || roll.Rotation == own.Rotation {
 		return known
 	}
 	successor := NewSecret(r.keeping.Random)

@@ -46,10 +46,10 @@ func Read(root [32]byte, statements []Statement) Rules {
 		panic(err) // only for a key of another length
 	}
 	r := Rules{Root: Signer{Name: RootName, Key: key.Marshal()}, Policy: DefaultPolicy(), grants: map[string]Statement{}}
-	for _, statement := range Union(statements) {
-		claim, by, err := statement.Open()
+	for _, one := range openAll(statements) {
+		statement, claim := one.statement, one.claim
 		switch {
-		case err != nil || !by.Is(r.Root):
+		case !one.by.Is(r.Root):
 			continue
 		case claim.Grant != nil && slices.ContainsFunc(r.Signers, claim.Grant.Is):
 			continue
