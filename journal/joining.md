@@ -55,6 +55,8 @@ A review found that a revoked node could show the root's revocation of the signe
 
 It also found that the LAN believed whichever derived key the charter named, so a stolen ground could have made itself a controller. A node now takes only the version from the charter, and the key from its own file.
 
+And a stolen ticket could grant an honest node's key again, with no place. A node's key now signs its own grant too, which costs 68 bytes.
+
 Agents and standbys hear no link, so members pass statements over their sessions. Agents are sent nothing until a signer has said something about their site.
 
 ## Founding

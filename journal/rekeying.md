@@ -37,10 +37,10 @@ A hub also sends one back to wherever a datagram that does not open came from, s
 | | A hello towards the site | Hellos in the window | The site's entry in the charter |
 |---|---|---|---|
 | With its first keys | 0 | 0 | 0 |
-| After a rotation | 1,250 B | 3,882 B, 0.6% | 1,773 B |
-| After a revocation too | 1,967 B | 6,165 B, 0.9% | 3,769 B |
+| After a rotation | 1,318 B | 4,086 B, 0.6% | 1,977 B |
+| After a revocation too | 2,035 B | 6,369 B, 0.97% | 4,177 B |
 
-Over a link that works both ways, one hello is sent for each change or start. A site tells the ground of three members in 1,163 bytes, once.
+Over a link that works both ways, one hello is sent for each change or start. A site tells the ground of three members in 1,367 bytes, once.
 A hello grows by about 450 bytes with each revocation at the site or the ground, so a one-way link passes 1% from the second. Nothing prunes them yet.
 
 ## What the histories found

@@ -22,10 +22,9 @@ func TestAStolenGroundMakesNoMemberOfASitesLAN(t *testing.T) {
 	m := &membership{secrets: secrets, origin: secrets.OriginUnder(charter), ring: keys.NewRing(root.Private(site), charter)}
 	m.Guard = guard.New(guard.Config{Fleet: root.Public(), Origin: m.origin}, keys.Own{})
 
-	forged, thief := keys.NewSecret(rand.Reader), keys.NewSecret(rand.Reader)
-	grant, _ := signing.Sign(forged.Signer(), signing.Claim{Keys: &signing.KeyChange{Fleet: root.Public(), Site: 7,
-		Grants: []signing.Grant{{Kind: signing.Member, Key: thief.Public(), Badge: signing.Badge{Places: "replica/1"}}}}})
-	leaf, _ := x509.ParseCertificate(thief.Certificate("replica/1", wire.Encode([]signing.Statement{grant})).Certificate[0])
+	forged := keys.NewSecret(rand.Reader)
+	_, own := keys.Ticket{Fleet: root.Public(), Site: site.Node, Granting: forged}.Join(rand.Reader, signing.Member, "thief", "replica/1")
+	leaf, _ := x509.ParseCertificate(own.Keys[0].Certificate("replica/1", wire.Encode(own.Statements)).Certificate[0])
 	state := tls.ConnectionState{PeerCertificates: []*x509.Certificate{leaf}}
 	if m.Check(state) == nil {
 		t.Fatal("admitted to begin with")

@@ -48,7 +48,7 @@ type member struct {
 }
 
 func joined(t keys.Ticket, kind signing.Kind, place string) member {
-	_, own := t.Join(rand.Reader, kind, "node", place)
+	_, own := t.Join(rand.Reader, kind, place, place)
 	return member{config: guard.Config{Fleet: t.Fleet, Origin: signing.Origin{Site: t.Site, Key: origin.Key, Derived: true}}, own: own, place: place}
 }
 
@@ -181,5 +181,17 @@ func TestAThiefCannotEndItsRevocationByShowingThatOfTheSigner(t *testing.T) {
 	}
 	if shake(t, g.TLS(controller.place, nil), thief.knowing(ended).tls()) == nil {
 		t.Error("the thief is admitted")
+	}
+}
+
+func TestRevokingAStolenTicketLeavesItsMembersTheirPlaces(t *testing.T) {
+	full := ticket(root, site, signing.Ticket)
+	one, other := joined(full, signing.Member, "replica/0"), joined(full, signing.Member, "replica/1")
+	spite := must(signing.Sign(full.Granting.Signer(), signing.Claim{Keys: &signing.KeyChange{Fleet: root.Public(), Site: site,
+		Grants: []signing.Grant{{Kind: signing.Member, Key: other.own.Keys[0].Public(), Name: "controller/1"}}}}))
+	all := signing.Union(one.own.Statements, other.own.Statements, []signing.Statement{spite})
+	revoked := stated(must(signing.Read(root.Public(), nil).Roll(origin, all).Revoke(full.Granting.Public())))
+	if err := shake(t, one.knowing(revoked).tls(), other.knowing(revoked).tls()); err != nil {
+		t.Error(err)
 	}
 }

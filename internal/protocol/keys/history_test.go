@@ -1,6 +1,7 @@
 package keys_test
 
 import (
+	"crypto/ed25519"
 	"flag"
 	"fmt"
 	"slices"
@@ -81,6 +82,7 @@ func (h *history) steal(nodes *[]*node) {
 	// The thief makes itself a successor and, with a derived key, a member of its own. It may tell the ground.
 	holder, successor := stolen.own.Keys[0].Public(), keys.NewSecret(h.source)
 	change := signing.KeyChange{Fleet: h.authority.Public(), Site: stolen.private.Node, Grants: []signing.Grant{{Kind: signing.Member, Key: successor.Public(), First: holder}}}
+	change.Consent = ed25519.Sign(ed25519.NewKeyFromSeed(successor[:]), change.Offer())
 	granted := must(signing.Sign(stolen.own.Keys[len(stolen.own.Keys)-1].Signer(), signing.Claim{Keys: &change}))
 	stolen.own.Keys, stolen.own.Statements = append(slices.Clip(stolen.own.Keys), successor), append(slices.Clip(stolen.own.Statements), granted)
 	h.thefts[len(h.thefts)-1].node = h.boot(stolen)

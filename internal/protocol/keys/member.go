@@ -149,7 +149,7 @@ func (r *Ring) enrol(known *directory) *directory {
 		return known
 	}
 	derived := Secret(r.private.Signing[self.Keys.Version])
-	return known.with([]signing.Statement{derived.grant(known.root, self.Node, signing.Grant{Kind: signing.Member, Key: first, Name: own.Name, Badge: own.Badge})})
+	return known.with([]signing.Statement{derived.grant(known.root, self.Node, own.Keys[0], signing.Grant{Kind: signing.Member, Name: own.Name, Badge: own.Badge})})
 }
 
 // succeed makes the node a new key if a rotation asks for one.
@@ -161,7 +161,7 @@ func (r *Ring) succeed(known *directory) *directory {
 		return known
 	}
 	successor := NewSecret(r.keeping.Random)
-	next := known.with([]signing.Statement{latest.grant(known.root, roll.Site, signing.Grant{Kind: signing.Member, Key: successor.Public(), First: r.own[0].public})})
+	next := known.with([]signing.Statement{latest.grant(known.root, roll.Site, successor, signing.Grant{Kind: signing.Member, First: r.own[0].public})})
 	own.Keys, own.Rotation, own.Statements = append(slices.Clip(own.Keys), successor), roll.Rotation, next.kept(roll.Site)
 	if r.keeping.Save(own) != nil {
 		return known // nobody may hear of a key that a restart would lose

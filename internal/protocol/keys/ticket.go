@@ -28,8 +28,11 @@ func (s Secret) Public() signing.Key { return signingPublic(s) }
 // Signer makes statements with it.
 func (s Secret) Signer() ssh.Signer { return must(ssh.NewSignerFromKey(ed25519.NewKeyFromSeed(s[:]))) }
 
-func (s Secret) grant(fleet signing.Key, site contact.Node, grant signing.Grant) signing.Statement {
-	return must(signing.Sign(s.Signer(), signing.Claim{Keys: &signing.KeyChange{Fleet: fleet, Site: site, Grants: []signing.Grant{grant}}}))
+func (s Secret) grant(fleet signing.Key, site contact.Node, to Secret, grant signing.Grant) signing.Statement {
+	grant.Key = to.Public()
+	change := signing.KeyChange{Fleet: fleet, Site: site, Grants: []signing.Grant{grant}}
+	change.Consent = ed25519.Sign(ed25519.NewKeyFromSeed(to[:]), change.Offer())
+	return must(signing.Sign(s.Signer(), signing.Claim{Keys: &change}))
 }
 
 // Ticket lets nodes join one site, with no link.
@@ -74,7 +77,7 @@ func TicketKeys(ticket signing.Grant) (message.PublicKeys, error) {
 func (t Ticket) Join(random io.Reader, kind signing.Kind, name string, places ...string) (Private, Own) {
 	own := NewOwn(random, name)
 	own.Badge.Places = strings.Join(places, " ")
-	granted := t.Granting.grant(t.Fleet, t.Site, signing.Grant{Kind: kind, Key: own.Keys[0].Public(), Name: name, Badge: own.Badge})
+	granted := t.Granting.grant(t.Fleet, t.Site, own.Keys[0], signing.Grant{Kind: kind, Name: name, Badge: own.Badge})
 	own.Statements = signing.Union(t.Chain, []signing.Statement{granted})
 	if kind != signing.Member {
 		return Private{}, own

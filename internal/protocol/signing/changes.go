@@ -1,9 +1,12 @@
 package signing
 
 import (
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"slices"
+
+	"lodestar/internal/protocol/wire"
 )
 
 // These methods word what a signer means to do. Each result is one statement, since a node that had
@@ -125,4 +128,13 @@ func (r Roll) Renew(changes []KeyChange) KeyChange {
 		next.Revoke, next.Members, next.Machines = append(next.Revoke, c.Revoke...), append(next.Members, c.Members...), append(next.Machines, c.Machines...)
 	}
 	return next
+}
+
+// Offer is what the key of a change's only grant signs.
+func (c KeyChange) Offer() []byte {
+	return wire.Encode([]any{"lodestar consent", c.Fleet, c.Site, c.Grants})
+}
+
+func (c KeyChange) isConsentedTo() bool {
+	return len(c.Grants) == 1 && ed25519.Verify(c.Grants[0].Key[:], c.Offer(), c.Consent)
 }

@@ -98,6 +98,9 @@ type KeyChange struct {
 	Machines []Key `cbor:"6,keyasint,omitempty"`
 	// Rotation has each member make a successor, and the ground a new key for the site, when it changes the highest.
 	Rotation uint32 `cbor:"7,keyasint,omitempty"`
+	// Consent is the granted key's own signature of Offer, where no signer makes the grant. The thief
+	// of a ticket could otherwise grant an honest node's key again, in another place or as a machine's.
+	Consent []byte `cbor:"61,keyasint,omitempty"`
 	// Certificates ends some that init wrote.
 	Certificates []Certificate `cbor:"60,keyasint,omitempty"`
 }

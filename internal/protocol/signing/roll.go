@@ -76,7 +76,7 @@ func (r *Roll) read(rules Rules, one opened) {
 		_, err := rules.Find(by)
 		c := change{KeyChange: *claim.Keys, statement: statement, by: by, good: err == nil}
 		c.bySigner = c.good || slices.ContainsFunc(rules.Revoked, by.Is)
-		if !c.bySigner || by.Is(rules.Root) || !r.NeedsRoot(c.KeyChange) {
+		if c.bySigner && (by.Is(rules.Root) || !r.NeedsRoot(c.KeyChange)) || !c.bySigner && c.isConsentedTo() {
 			r.changes = append(r.changes, c)
 		}
 	case claim.Keys == nil && claim.SiteKey.Fleet == r.Fleet && by.plain() != Key{}:
