@@ -6,7 +6,8 @@ since the news would have had to cross the link that needs it. [Tickets](keys.md
 
 ## The rule
 `signing.Roll` reads one site's statements: **a key is good if a good key granted it, and no good key revoked it.** The root grants signers, a signer tickets and members,
-a ticket members, and a member its own successor. The rule was searched in a model first, which refuted ten shortcuts. All ten are avoided here.
+a ticket members, and a member its own successor. The rule was searched in a model first, which refuted ten shortcuts. Nine are avoided here. The tenth, renewing a replaced signer's work in a second statement, is avoided only for the ground: one statement for 40,000 sites would be in every hello.
+The ledger takes them together, and a hello has the addressee's. But a thief can replay the signer's end alone, and a site then goes by its earlier keys, or has none, until it next hears a neighbour.
 
 ## What traffic is encrypted with
 
@@ -39,9 +40,10 @@ A hub also sends one back to wherever a datagram that does not open came from, s
 | With its first keys | 0 | 0 | 0 |
 | After a rotation | 1,250 B | 3,882 B, 0.6% | 1,773 B |
 | After a revocation too | 1,967 B | 6,165 B, 0.9% | 3,769 B |
+| After the ground's rotation too | 2,650 B | 5,476 B, 0.8% | 4,952 B |
 
 Over a link that works both ways, one hello is sent for each change or start. A site tells the ground of three members in 1,163 bytes, once.
-A hello grows by about 450 bytes with each revocation at the site or the ground, so a one-way link passes 1% from the second. Nothing prunes them yet.
+A hello grows by about 450 bytes with each revocation at the site or the ground, and a longer one is repeated more seldom. Past 3.2 kB, the two that begin a deaf window pass 1% of it. Nothing prunes them yet.
 
 ## What the histories found
 `history_test.go` plays up to 14 events on real rings: joins, wipes, thefts of members, replicas and the signer, revocations, rotations, restores of either end, replays of any subset of all statements, and contacts one way.
@@ -61,7 +63,18 @@ And a stolen ground could name a key of its own as a site's derived one, and gra
 A review found two more. An SSH signature has fields that it does not cover, so anyone could multiply a statement that it had overheard until hellos were too large to send. Only the plain form counts now, and one for each claim and signer.
 And a stolen signer could grant itself a member of the ground through a hello, and so be the ground with no token. Only the root grants and revokes there. A signer alone can still join any other site, or shut one out, until it is replaced.
 
-RESULTS
+HISTORIES
+
+## What the simulator found
+`lab sim --draw` changes keys in 15% of its seeds, among all other faults. Its radio seals nothing, so `hops.go` marks each bundle with its hop's key, drops one whose mark differs, and carries the real hellos.
+With that share raised to every seed, 560 seeds had four failures.
+
+| Seed | Cause | Now |
+|---|---|---|
+| 1138 | A standby took over with the site's present key, and not the one before. It failed a generation whose secret it could not open, and passed over notices for good | The generation waits, with a note. Notices are read again when a key comes. Saved as 61001138 |
+| 1163 | `keyVersion` was raised after a revocation. The site's list of ended keys then named another derived key than the ground's, so it refused every new key | One mark stands for every version. Saved as 61001163 |
+| 2154 | A cluster's only relay was replaced, and had no key until the ground's next contact. The cluster's request for an epoch missed a window, which is more than the checker allows | Not changed. A replaced relay is as good as down until it is heard from the ground, and the checker counts no relay's outage |
+| 2170 | It fails with no change of keys too | |
 
 ## What differs from the plan, and what that gives up
 - **No key changes by the calendar.** A recorded hello opens with a member's key, so a daily key would have given a thief no less. Keys change by themselves on each revocation, rotation and new recipient. There is no forward secrecy, as before.

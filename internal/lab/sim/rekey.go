@@ -129,9 +129,6 @@ func (l *locksmith) steal(site spec.Site, index int) {
 	revoke := func() {
 		l.files[target] = fresh
 		r.restart(r.nodes[target], 0, restartTime)
-		if target.Role == scenario.Relay {
-			l.awaitKey(r.nodes[target], r.now())
-		}
 		l.change(site.Node, func(roll signing.Roll) (signing.KeyChange, error) { return roll.Revoke(stolen.listedIn(roll)) }, func(saved bool) {
 			if saved {
 				l.revoked = append(l.revoked, stolen)
@@ -147,18 +144,6 @@ func (l *locksmith) steal(site spec.Site, index int) {
 	mustStart(err)
 	fresh.private, fresh.own = ticket.Join(l.random, signing.Member, target.String())
 	l.state(site.Node, func(signing.Roll) (signing.Statement, error) { return ticket.Chain[0], nil }, func(bool) { revoke() })
-}
-
-// awaitKey tells the checker that a relay's successor was as good as down, until the ground could give it a key.
-func (l *locksmith) awaitKey(relay *node, since time.Duration) {
-	r := l.run
-	r.world.After(time.Second, func() {
-		if !relay.ring.HasKey() {
-			l.awaitKey(relay, since)
-			return
-		}
-		r.played = append(r.played, scenario.Fault{At: since, Kind: scenario.Kill, Target: relay.target, For: r.now() - since})
-	})
 }
 
 // approve looks at one site after another, for good, and grants the pending keys of its own nodes.
