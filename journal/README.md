@@ -50,6 +50,7 @@ To learn the design, begin with [custody](custody-by-state.md), [scheduling](sch
 - [Sending builds ahead](sending-builds-ahead.md)
 - [Asking for contact time](asking-for-time.md)
 - [A relay in front of a site](site-relays.md)
+- [`storm` is no later than under 3.1](storm-is-no-later.md)
 - [Hedging on a full contact](hedging-ahead.md)
 - [Links that are dead for good](dead-links.md)
 - [Links that do not follow their plan](plan-as-forecast.md)

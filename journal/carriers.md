@@ -6,11 +6,11 @@ All figures are simulated: one urgent release of 1 MB to 2,000 sites of one comp
 
 | Hub and links | Last site | Times the need | Half | Carrier busy | Beyond its rate |
 |---|--:|--:|--:|--:|--:|
-| The ground, bearers | 408 s | 1.14 | 324 s | 402 s | 0 |
-| A relay, bearers | 408 s | 1.14 | 330 s | 403 s | 0 |
-| A relay, contacts | 432 s | 1.20 | 222 s | 427 s | 0 |
+| The ground, bearers | 406 s | 1.13 | 325 s | 402 s | 0 |
+| A relay, bearers | 409 s | 1.14 | 329 s | 403 s | 0 |
+| A relay, contacts | 416 s | 1.16 | 205 s | 409 s | 0 |
 
-The carrier's busy time covers the whole run, so it includes a few seconds of keepalives. It was at least 97% used while work waited. So the time is all sending, and the last are last by their turn. What is left is bytes: headers are 5.5%. On bearers, repeats are 5.5% more, which seem to be from a new flow's first guess of its rate; that was not traced. On contacts, parity was 9%, and idle repair 5%. The latter has since been put behind other sites' work, and the row was not run again.
+The carrier's busy time covers the whole run, so it includes a few seconds of keepalives. It was at least 97% used while work waited. So the time is all sending, and the last are last by their turn. What is left is bytes: headers are 5.5%. On bearers, repeats are 5.5% more, which seem to be from a new flow's first guess of its rate; that was not traced. On contacts, parity is 8%. Idle repair of urgent work took 5% more until it was put behind other sites' work, which took that row from 432 s. The rows with bearers were run before that, and before the rule against starving was mended; neither applies to them.
 
 ## The rate
 
@@ -19,7 +19,7 @@ The hub has one line for each class, and calls each way's own sender in turn (`l
 | Order within a class | 200 sites, 2 MB each: mean, last | |
 |---|---|---|
 | Turns of 256 kB | 1.3 and 1.3 to 1.4 minutes | Everybody ends last |
-| By the time that the job would end under equal shares | Not run. With 2,000 on contacts, 3.7 and 7.2 | Chosen. A small job passes, and none waits longer than before |
+| By the time that the job would end under equal shares | Not run. With 2,000 on contacts, 3.5 and 6.9 | Chosen. A small job passes, and none waits longer than before |
 
 On bearers the mean is still 0.7 of the last, since a window that starts small lets hundreds of sites send at once.
 

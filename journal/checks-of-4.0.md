@@ -82,6 +82,7 @@ The last three fixes, of undone commits, came after the fault run and the cases,
 | 92201269 | The last serving replica was stopped. **The checker's:** it was the only one with room, since another app on probation kept the GPUs for its revert |
 | 92201165 | A generation waits with no cause. **The checker's:** code was rolled back to a commit whose model that site had never had, and status said so |
 | 92201679 | The same. **The checker's:** a required job waits for an operator after the crew's override, which needs no new epoch |
+| 60100021, a later one | A revert starts old code on the model of a change that was rolled back, and it never becomes healthy. It fails at 7399695d too. Not traced |
 | 92200257 | An outbox's newest crate is on no computer. **The product's, and open:** as in seed 610034, the second computer was frozen, the crate was taken once it was home, and the first disk was then damaged. The ground has the file |
 
 Each excuse has a planted log that it covers, and one just beyond it (`usage/excuses_test.go`).

@@ -21,7 +21,7 @@ Each row has the last figure, and links to its method. A goal that is not here w
 | An urgent deploy within 5 s on slow disks | [4.4, 5.5 and 4.7 s](slow-disks.md) at worst | |
 | Real costs add 15% to `ack-loss` and `deep-ops` | [16% and 19%](lending.md) | One program's lanes are not lent |
 | Lateness with builds sent ahead, 0.7 | [0.80 to 0.85](sending-builds-ahead.md), with up to 1.6 times the bytes | |
-| Mean lateness with all three changes: 0.3, 0.55, 0.38 and 0.45 | [0.32, 0.48, 0.48 and 0.59](../docs/figures.md#with-builds-sent-ahead-and-time-granted) on `day-small`, `ack-loss`, `storm` and `rush`; seeds 83001 to 83040, at f332622d. With none, `storm` is 1.07, past the 1.05 allowed | Not traced. `eclipse` and `deep-ops` were not played |
+| Mean lateness with all three changes: 0.3, 0.55, 0.38 and 0.45 | [0.32, 0.48, 0.48 and 0.59](../docs/figures.md#with-builds-sent-ahead-and-time-granted) on `day-small`, `ack-loss`, `storm` and `rush`; seeds 83001 to 83040, at f332622d. With none, `storm` is 1.07 on those, and [1.01 on 192 others](storm-is-no-later.md), where 1.05 is allowed | The misses with all three are not traced. `eclipse` and `deep-ops` were not played |
 | Urgent p99 with them: a tenth, or 0.6 on `rush` | 0.05 on `day-small` and `storm`; 0.38 on `ack-loss`; 0.82 on `rush` | |
 | Lateness with grants, 0.6 on `rush` | [0.89](asking-for-time.md#what-it-gains) | Not traced |
 | 40,000 sites of 25 apps | [20,000 of 20, and 40,000 of three](twenty-thousand-sites.md#where-it-stands). Urgent work waits 2 to 36 s, where the aims are 0.5 to 5 | The leader's one loop, on which a release to all is one decision |
