@@ -93,6 +93,8 @@ type follower struct {
 	// The open segment runs from start to end, where its score peaked. deficit is how far that has fallen since.
 	open                bool
 	start, end, deficit int
+	// Before beatable it is not worth asking again whether the open segment could be beaten. The entries of positions before fetched are on their way.
+	beatable, fetched int
 }
 
 func (f *follower) parse() []Segment {
@@ -111,7 +113,12 @@ func (f *follower) parse() []Segment {
 				continue
 			}
 		}
-		if offset, found := f.better(at, settled); found {
+		// Long stretches of new bytes are searched ever more sparsely. An odd step still meets every residue of the stride.
+		step := 1
+		if !f.open {
+			step += 2 * min(misses>>9, 15)
+		}
+		if offset, found := f.better(at, step, settled); found {
 			f.switchTo(at, offset)
 			continue
 		}
@@ -119,8 +126,7 @@ func (f *follower) parse() []Segment {
 			f.judge(at)
 			at++
 		} else {
-			// Long stretches of new bytes are searched ever more sparsely. An odd step still meets every residue of the stride.
-			at, misses = at+1+2*min(misses>>9, 15), misses+1
+			at, misses = at+step, misses+1
 		}
 	}
 	f.close(f.end)
@@ -158,17 +164,30 @@ func (f *follower) judge(at int) {
 	}
 }
 
-// better looks for an alignment that begins with steady bytes at at, and beats the open one.
-func (f *follower) better(at, settled int) (offset int, found bool) {
+// better looks for an alignment that begins with steady bytes at at, and beats the open one. The next look is a step further on.
+func (f *follower) better(at, step, settled int) (offset int, found bool) {
 	const ahead = 8
 	if at+ahead+greedyKey > len(f.data) {
 		return 0, false
 	}
+	// Most misfits are a moved address in code that fits so well that nothing could beat it. A look at the table would wait for memory.
+	if f.open && at >= f.beatable {
+		room := horizon - margin - f.fitting(at, at+horizon, f.offset)
+		if room < 0 {
+			return 0, false
+		}
+		f.beatable = at + room + 1
+		for early := at; early < at+ahead && early >= f.fetched; early++ {
+			entry, _ := f.slot(f.data[early:])
+			offheap.Prefetch(entry)
+		}
+	}
+	f.fetched = at + ahead + 1
 	key := binary.LittleEndian.Uint64(f.data[at:])
 	if from := at + settled; from >= 0 && from+8 <= len(f.source) && binary.LittleEndian.Uint64(f.source[from:]) == key && f.beats(at, settled) {
 		return settled, true
 	}
-	next, _ := f.slot(f.data[at+ahead:])
+	next, _ := f.slot(f.data[min(at+ahead*step, len(f.data)-greedyKey):])
 	offheap.Prefetch(next)
 	entry, tag := f.slot(f.data[at:])
 	if *entry&(1<<keyTagBits-1) != tag {
