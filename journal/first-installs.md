@@ -33,6 +33,8 @@ keep their own parts, so that native libraries are still normalized. An upgrade 
 
 A node for each member also sent equal members once, as in jars that bundle the same library. So a joined text may copy chunks from an earlier one.
 
+Under the strong coder, joining loses: 2.4 MB of Maven's jars took 896,332 bytes for 872,750, and all its 11 MB 3,475,222 for 3,445,612. So `quick` joins from 16 MiB on, and `best` from 128 MiB, where the nodes may run out.
+
 ## Results
 
 By `patch make`, whose time includes the check, and for `raw` by `patchbench -install -efforts`:
@@ -43,6 +45,13 @@ By `patch make`, whose time includes the check, and for `raw` by `patchbench -in
 | Spark | `quick` | 421,865,434 | 223,070,186 | 0.53 | 584 |
 | Spark | `rough` | 446 MB | 293,414,208 | 0.66 | 198, from 14 |
 | Spark | `raw` | 448.7 MB | 442,318,321 | 0.99 | 11.1, from 5.8 |
+
+Software that nothing was tuned to, in MB and seconds to make and to apply:
+
+| Release | 3.1's `rough` | `raw` | `rough` | `quick` |
+|---|--:|---|---|---|
+| Node.js 26, 85 MB | 19.9 | 24.3 in 1.2, 0.3 | 19.9 in 2.1, 0.5 | 15.8 in 39, 2.7 |
+| Groovy 5, 33 MB of distinct chunks | 28.9 | 28.5 in 0.6, 0.3 | 18.1 in 7.2, 5.3 | 13.7 in 39, 7.5 |
 
 The prices in `depot/cost` follow these, and the simulator charges the same. They cannot tell a jar from a gzip file, which `rough` leaves closed, so they promise too much for the latter.
 
@@ -60,4 +69,21 @@ It goes at `raw`, and sent 6.4% more than 3.1, which took 50 s over `quick`. The
 | **Opening 1/25: the largest that fit** | **442.3** |
 
 **This buys bytes with time.** It saves 0.05 s of that link, and costs 3.5 processor seconds to make and 1.7 at each computer that applies it. It breaks even near 50 Mbit/s.
+By `fullsize java`, with the whole fleet on four busy cores and run alternately, the install sent 442,318,334 bytes in 13.5, 14.0 and 17.9 s. With no jar opened it sent 448,707,001 in 11.1, 12.9 and 13.4 s.
+Opened jars are put together only after the last unit, where nothing hides that.
 `rawShare` in `patch/survey.go` is the one number to change.
+
+## Profiles after that
+
+| Where | Found | Done | Gain |
+|---|---|---|---|
+| Jars at `rough` | Imitating zlib was two thirds of making and applying together. A member was parsed twice, and a table of 128 KB cleared for each | One parse, no clearing, and a heap with no branch. The bytes are the same | Not timed apart from a change of load |
+| Upgrades at `raw` | Over half of making is the greedy search, which waits for its table | No lookup where the open alignment cannot be beaten, and a prefetch that follows the step. The bytes are the same | Traefik: 4.4, 4.1, 4.1 s became 3.7, 4.0, 3.7. The environment: none that shows, at 11.1 to 12.7 s |
+| Installs at `raw` | zstd is three quarters of making | Nothing | |
+| Traefik's upgrade at `rough` | No function of ours has over 6%, but applying takes 8 s for 10 processor seconds on four cores, since a program's stages go in turn | Nothing. This is the next to take | |
+
+## Fuzzing
+
+Nothing was found. `gunzip` had ten minutes and 215,868 inputs against `compress/gzip`, but those were too short to reach its second piece, where it guesses.
+So it gained two targets, which also demand the same refusals: one puts a piece's edge in the input (42,880 runs), and one draws streams of several pieces (752).
+LZMA blocks had 26,010 runs, the closing of solid zips 113,959, and whole patches 7,237.

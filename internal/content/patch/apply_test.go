@@ -191,7 +191,7 @@ func FuzzApply(f *testing.F) {
 	f.Add(unchanged)
 	first, _ := fixture.ship(f, fixture.target, MakeOptions{Base: fixture.base, Version: version.First})
 	f.Add(first)
-	jars, _ := fixture.ship(f, fixture.add(f, Files{"app.jar": patchtest.Zip(f, classes(1, 3))}), MakeOptions{})
+	jars, _ := fixture.ship(f, fixture.add(f, Files{"app.jar": patchtest.Zip(f, classes(1, 40))}), MakeOptions{Effort: Rough})
 	f.Add(jars)
 	f.Fuzz(func(t *testing.T, patch []byte) {
 		err := fixture.apply(t, patch, ApplyOptions{MaxSize: 1 << 20})

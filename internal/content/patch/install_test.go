@@ -74,3 +74,12 @@ func TestJarsThatBundleTheSameLibrarySendItOnce(t *testing.T) {
 		t.Errorf("6 MB of library took %d bytes", len(patch))
 	}
 }
+
+func TestASmallInstallOfJarsTakesNoMoreThanInFormatThree(t *testing.T) {
+	var s store
+	target := s.add(t, Files{"a.jar": patchtest.Zip(t, classes(1, 30)), "b.jar": patchtest.Zip(t, classes(1, 31))})
+	third, _ := s.ship(t, target, MakeOptions{Version: version.Third})
+	if fourth, _ := s.ship(t, target, MakeOptions{}); len(fourth) > len(third)+checksumSize {
+		t.Errorf("it takes %d bytes, for %d", len(fourth), len(third))
+	}
+}

@@ -144,7 +144,7 @@ func (m *maker) differences(v *survey, targets, bases []*node) (changed, vanishe
 	files := len(changed) > 0 && changed[0].isFile()
 	if files {
 		// A member needs a node of its own only to be compared with another.
-		m.solid = m.version >= version.Fourth && 64*totalSize(vanished) < totalSize(changed)
+		m.solid = m.version >= version.Fourth && totalSize(changed) > max(64*totalSize(vanished), solidFrom[m.effort])
 	}
 	switch {
 	case files && m.solid && m.effort >= Rough:
@@ -156,6 +156,10 @@ func (m *maker) differences(v *survey, targets, bases []*node) (changed, vanishe
 	}
 	return changed, vanished
 }
+
+// solidFrom is the size from which an install's zips are solid. The strong coder does up to 3% better with a
+// node for each member. So Quick waits until it would not use that, and Best until the nodes may run out.
+var solidFrom = [Raw + 1]int64{Best: 128 << 20, Quick: 16 << 20}
 
 // newZips picks the files that the two quickest efforts open in a first install. Opening one
 // halves it, at ten times the work. Raw takes a small share: the largest, which gain the most, but at least four, since any one may gain nothing.
