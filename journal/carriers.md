@@ -25,6 +25,7 @@ On bearers the mean is still 0.7 of the last, since a window that starts small l
 
 - **A fixed share for each site** was not built. It leaves the carrier idle whenever few have work.
 - **The first rule against starving** never paid its debt, so routine work passed urgent work for good: 662 s, where it is now under 45. The test of urgent work found that.
+- **Equal shares were first reckoned among those still waiting.** As sites finished, that clock ran ahead of the others' tickets, and a small job waited behind them all: 367 s, where it is now 5. It now counts those that have had their turn.
 - **A way that ends its turn says that it is idle.** Otherwise its site would call every second or two until the next.
 
 ## Bookings

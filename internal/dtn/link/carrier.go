@@ -42,6 +42,9 @@ type carrier struct {
 	tickets uint64
 	// shared is the bytes that a way would have sent by now, had all that waited been served at once.
 	shared float64
+	// sharers is the most ways that have waited at once, since none did. Under equal shares, those that have had their turn
+	// would still be sending. Were only the rest counted, shared would pass their tickets, and a new small job wait for them all.
+	sharers int
 	// called is the seat that may send now, whoever else waits.
 	called *seat
 	// passed is the bytes that have gone ahead of waiting routine or bulk work, less what that has had in return.
@@ -196,7 +199,15 @@ func (s *seat) took(run *Run) bool {
 	default:
 		s.passed = 0
 	}
-	s.shared, s.left = s.shared+float64(bytes)/float64(1+len(s.lines[s.class])), s.left-bytes
+	waiting := 0
+	for _, line := range s.lines[:Spare] {
+		waiting += len(line)
+	}
+	s.sharers = max(s.sharers, waiting+1)
+	if waiting == 0 {
+		s.sharers = 1
+	}
+	s.shared, s.left = s.shared+float64(bytes)/float64(s.sharers), s.left-bytes
 	if s.left > 0 && !run.idle {
 		return false
 	}
