@@ -91,6 +91,7 @@ func New(seed uint64) (*Case, error) {
 	drawGrants(c)
 	drawSamples(c)
 	drawOwnValues(c)
+	drawComposeKeys(c)
 	if err := drawBearers(c); err != nil {
 		return nil, err
 	}

@@ -17,3 +17,13 @@ func drawOwnValues(c *Case) {
 		}
 	}
 }
+
+// drawComposeKeys gives the containers of some cases the keys of a converted Compose project.
+func drawComposeKeys(c *Case) {
+	if d := (&drawer{Rand: rand.New(rand.NewPCG(c.Seed, 621))}); !d.chance(0.5) {
+		return
+	}
+	for i := range c.Commands {
+		c.Commands[i].Settings.Composed = c.Commands[i].Settings.Container
+	}
+}

@@ -108,6 +108,7 @@ func SpecOf(deploy *usage.Given) (app spec.App, secrets spec.Secrets) {
 	if s.Secret {
 		secrets = spec.Secrets{play.SecretEnv: play.Secret(deploy.App, deploy.Version)}
 	}
+	addComposeKeys(&app, s)
 	return app, secrets
 }
 

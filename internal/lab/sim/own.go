@@ -30,20 +30,28 @@ func addOwnValues(submission *api.Submission, deploy *usage.Given, clusters []sp
 	if !deploy.Settings.Own {
 		return
 	}
-	if app := &submission.Spec; app.Runtime == spec.Container { // as a converted Compose project has
-		app.WorkingDir, app.Hosts = "/srv", map[string]string{"plc": "127.0.0.7"}
-		if app.Stateful {
-			app.Volumes = append(app.Volumes, spec.Volume{Path: "/data"})
-		}
-		if app.Port != 0 {
-			app.Publish = []spec.Publication{{Port: 8000 + app.Port, To: app.Port}}
-		}
-	}
 	submission.ClusterSecrets = spec.ClusterSecrets{}
 	for _, cluster := range clusters {
 		submission.ClusterSecrets[cluster.Name] = spec.Secrets{play.SecretEnv: secretOn(deploy, cluster.Name)}
 		if text := fileOn(deploy, cluster.Name); text != "" {
 			submission.Spec.Overrides = append(submission.Spec.Overrides, spec.Override{Clusters: []string{cluster.Name}, Files: map[string]spec.File{ownFile: {Text: text}}})
 		}
+	}
+}
+
+// addComposeKeys gives a container what a converted Compose project has.
+func addComposeKeys(app *spec.App, s usage.Settings) {
+	if !s.Composed || app.Runtime != spec.Container {
+		return
+	}
+	if !app.Job {
+		app.Args, app.Command = app.Command, nil
+	}
+	app.WorkingDir, app.Hosts = "/srv", map[string]string{"plc": "127.0.0.7"}
+	if app.Stateful {
+		app.Volumes = append(app.Volumes, spec.Volume{Path: "/data"})
+	}
+	if !app.Job && app.Rollout.MaxSurge == 0 {
+		app.Publish = []spec.Publication{{Port: 8080, To: 80}}
 	}
 }

@@ -185,6 +185,8 @@ type Settings struct {
 	Override   Override `json:",omitzero"`
 	// Own gives each cluster its own value of the Secret, and but for a chart a file of its own.
 	Own bool `json:",omitempty"`
+	// Composed gives a Container what a converted Compose project has.
+	Composed bool `json:",omitempty"`
 	// Window confines its rollouts to WindowLength in each WindowPeriod.
 	Window bool `json:",omitempty"`
 	// GPUs is how many each instance reserves, and Memory how many GiB.
