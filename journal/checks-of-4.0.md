@@ -65,12 +65,11 @@ The last three fixes, of undone commits, came after the fault run and the cases,
 **Two testers** had about 40 and 30 minutes, and made six finds. All came from this work, and all are fixed: two of archives cut to one processor, a rollback on a full disk, a chosen hotfix under `--to`, a label that a directory undid, and a build that was never sent ahead. Three fault runs of theirs, with 1,661 commands and 203 faults, broke nothing. They did not try Kubernetes, signed apps, the console, paid links, throttled disks or a decoder that answers wrongly. The two changes to the link's repair came after them, the cases and the fault run. The second also came after the fresh seeds below, and the table of lateness.
 
 ### Fresh seeds
-2,000 more from 92200000, on f332622d with today's draws, had 14 failures. **None is traced.** Twelve were played on 39cb2c5d too, and all but 92200257 fail there, so this work did not cause them. `lodestar lab sim --draw 1 --seed N` replays one.
+2,000 more from 92200000, on f332622d with today's draws, had 14 failures, which were traced later: three were the product's, one a stated limit, and ten the checker's. Twelve were played on 39cb2c5d too, and all but 92200257 fail there, so this work did not cause them. `lodestar lab sim --draw 1 --seed N` replays one.
 
 | Seeds | The checker says |
 |---|---|
 | 92200245 | An instance has another model than status names. **Mended:** the right files ran, but "it keeps release ..." was withheld while a replica lacked a machine, since the ground takes a note there for the cause. From level 4 it is shown, with a code that says it is none (`TestAUserThatLacksAMachineStillSaysWhichFilesItKeeps`) |
-| 92201329 | An instance restarted under a hold |
 | 92200593 | A generation began outside its window. **The stated limit** that seed 41900589 shows: all machines were off for 13 minutes, the ground gave the site a new epoch, and an app that is down then waits for no window. An excuse in the checker hid that saved case too, and was taken out |
 | 92201449 | A generation began in a freeze. **The checker's:** a cancellation went back to a deploy with `--break-freeze` that had yet to begin, and rightly kept its leave. Mended |
 | 92201204, 92201712 | An operation was refused within the quota. **The checker was wrong, and is mended.** Each was a rollback of the first release that a site had begun since its install or removal, as the crew's hold had kept the one before from running. The ground rightly had nothing to return to |
@@ -82,7 +81,8 @@ The last three fixes, of undone commits, came after the fault run and the cases,
 | 92201269 | The last serving replica was stopped. **The checker's:** it was the only one with room, since another app on probation kept the GPUs for its revert |
 | 92201165 | A generation waits with no cause. **The checker's:** code was rolled back to a commit whose model that site had never had, and status said so |
 | 92201679 | The same. **The checker's:** a required job waits for an operator after the crew's override, which needs no new epoch |
-| 60100021, a later one | A revert starts old code on the model of a change that was rolled back, and it never becomes healthy. It fails at 7399695d too. Not traced |
+| 60100021, a later one | A revert never became healthy. **The product's, and [mended](single-fixes.md):** the old code kept a model that had been replaced before its verdict |
+| 2170, a later one | A rollback was refused, and named `--to`. The ground had been restored, and the site had never reported the app. The checker takes that for a refusal over the quota. It was read, and nothing was changed |
 | 92200257 | An outbox's newest crate is on no computer. **The product's, and open:** as in seed 610034, the second computer was frozen, the crate was taken once it was home, and the first disk was then damaged. The ground has the file |
 
 Each excuse has a planted log that it covers, and one just beyond it (`usage/excuses_test.go`).
