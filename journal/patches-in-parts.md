@@ -51,7 +51,45 @@ None of the twelve had the stall of half a minute or more that was seen on 500 c
 
 Every read from a store hashed the chunk with SHA-256, though the same process had hashed it seconds before. Over the three deliveries of `env`, such reads took 5.3 core-seconds on the ground, 5.3 on the controllers, 3.3 on the agent and 2.4 in the client, about two thirds of it for the hash. A process now keeps a keyed 64-bit sum of each chunk that it has seen to be right, and checks later reads by that. Whatever arrives from another process is still hashed, and so are scrubs and each tree before a start.
 
-RESULTS
+Alone, this was not timed. With the rest, the agent's core-seconds for the edit went from 4.9 to 4.3 (medians), and its time did not change.
+
+## Before and after
+
+`fullsize env java go weights`, by [the same method as before](real-sizes-timed.md#method), on eight cores of a machine that ran nothing else. 7399695d and 83bd0389 ran alternately, three times each. The host withheld up to 19 s of processor in a run, and the first old run ran out of time in its last row. The new commit also has other work, among it the opening of some jars at `raw`. `image` and 3.1 were not run.
+
+| Seconds | Before | After | Ratio of medians | The link alone | Core-seconds after, over 8 |
+|---|--:|--:|--:|--:|--:|
+| env install | 28.3, 19.0, 14.8 | 19.2, 11.9, 17.0 | 0.89 | 2.4 | 13.0 |
+| env edit | 4.2, 2.8, 3.1 | 3.3, 4.6, 2.9 | 1.06 | 0 | 1.3 |
+| env upgrade | 19.7, 14.1, 13.8 | 15.6, 13.4, 10.7 | 0.95 | 0.5 | 7.8 |
+| java install | 9.4, 8.2, 10.5 | 10.1, 7.7, 10.0 | 1.06 | 3.5 | 8.0 |
+| java upgrade | 1.8, 3.0, 2.9 | 1.5, 1.3, 1.5 | 0.52 | 0.04 | 1.0 |
+| go install | 5.7, 5.6, 5.9 | 4.0, 3.6, 3.8 | 0.67 | 0.8 | 2.7 |
+| go upgrade | 6.1, 3.7, 6.3 | 5.0, 5.2, 5.1 | 0.84 | 0.5 | 3.8 |
+| weights install | 10.9, 8.0, 10.2 | 9.7, 9.5, 10.2 | 0.95 | 3.3 | 7.5 |
+| weights upgrade | -, 12.4, 10.8 | 11.1, 8.1, 9.9 | 0.85 | 2.1 | 7.9 |
+
+Only `java upgrade` and `go install` lie wholly below the old range. In the geometric mean, these four installs take 0.88 of the time, and the upgrades 0.77. Against the [earlier table](real-sizes-timed.md#results), that would be about 0.45 and 0.7 of 3.1's. **The aims of 0.35 and 0.45 are missed.** No row sends more than before, and `java install` sends 1.4% less, for the jars.
+
+| Median seconds, before and after | Save | Make and check | Send | Apply | Agent |
+|---|--:|--:|--:|--:|--:|
+| env install | 5.2, 4.9 | 3.4, 7.9 | 3.1, 0.0 | 5.3, 2.0 | 1.8, 1.7 |
+| env upgrade | 4.9, 4.8 | 4.5, 4.1 | 0.6, 0.0 | 2.6, 2.1 | 1.8, 2.0 |
+| java install | 1.6, 1.7 | 1.6, 5.9 | 4.6, 1.4 | 0.7, 0.5 | 0.7, 0.2 |
+| go install | 1.1, 1.3 | 0.7, 1.2 | 2.4, 0.6 | 0.9, 0.3 | 0.5, 0.5 |
+| weights install | 2.0, 2.1 | 1.9, 5.0 | 4.5, 1.4 | 0.4, 0.5 | 0.5, 0.5 |
+
+Making now lasts longer, since sending and three controllers' applying run beside it on the same cores. A first try ran the four workloads at once, on eight cores each. The disk that they shared then set every time, and rows varied fourfold.
+
+On scheduled links nothing changes: simulated `day-small` and `ack-loss` give the same figures with cutting turned off. `deep-ops` was not compared.
+
+## What stands in the way
+
+1. **The fleet's eight cores.** The table's last column is the work of the client and all eight nodes, spread evenly. It is 58 to 80% of the time of each install and upgrade, so no further overlap can halve them. An install of `env` at 0.35 would allow 51 core-seconds, and takes about 100. Its profile has no one cause. Over the three deliveries, the ground spent 15 s in zstd, 13 in SHA-256 (before the quick sum), 9 in matching and 7 in TLS. Overlap should gain more where each node has a computer. **That was not measured:** `test/timeline/run` was not run again.
+2. **Saving** is a sixth to two fifths of each of those rows, and overlaps nothing. A patch is ordered only for a saved intent, since its base, effort and key come from that.
+3. **A machine still writes a whole tree for an edit,** unless it has a like spare. This is why `env edit` is slower than in 3.1, which [linked the files](bugs/releases-shared-inodes.md). With no shared inodes and no clones, two trees need two copies. Writing the next tree ahead, in idle time, would take that off the path but save no work. Files are also still laid out only once the release is whole.
+4. **A follower that misses a piece** gets no repair, since only the leader answers the link. It waits 5 s, and then copies the release from the leader. That is probably why the controllers used 9 core-seconds during the slowest `env edit`, where they need half of one.
+5. **One computer makes all of a patch's parts.** After a restart it makes them all again, but for the units that a slow effort has kept.
 
 ## Compressing once
 
