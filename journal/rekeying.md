@@ -63,6 +63,9 @@ And a stolen ground could name a key of its own as a site's derived one, and gra
 A review found two more. An SSH signature has fields that it does not cover, so anyone could multiply a statement that it had overheard until hellos were too large to send. Only the plain form counts now, and one for each claim and signer.
 And a stolen signer could grant itself a member of the ground through a hello, and so be the ground with no token. Only the root grants and revokes there. A signer alone can still join any other site, or shut one out, until it is replaced.
 
+On real processes, a deploy straight after the ground's new key did not arrive in three runs of four. It overtook the slice that had the key, was dropped, and would have been repeated only once its answer was overdue.
+A node now keeps the last megabyte of notices that did not verify, and tries them again when a key changes. Four runs of four then took 2 to 3 s. The simulator had passed, since it only came late.
+
 ## What the simulator found
 `lab sim --draw` changes keys in 15% of its seeds, among all other faults. Its radio seals nothing, so `hops.go` marks each bundle with its hop's key, drops one whose mark differs, and carries the real hellos.
 With that share raised to every seed, 560 seeds had four failures.

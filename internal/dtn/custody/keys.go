@@ -114,6 +114,7 @@ func (k *Keys) changed(change keys.Change) {
 	}
 	if change.Own || change.Ground || len(sites) > 0 {
 		n.flood.Rechartered(change.Own || change.Ground, sites)
+		n.endpoint.Checker.Retry()
 	}
 	if n.noteKeys != nil {
 		n.noteKeys()

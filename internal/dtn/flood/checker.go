@@ -14,6 +14,8 @@ const (
 	mostCheckers    = 4
 	// Past mostUnchecked, the loop checks for itself. That slows its reading, and so the senders.
 	mostUnchecked = 8192
+	// earlyBytes bounds the notices that are kept in case their key comes.
+	earlyBytes = 1 << 20
 	// It does so too for a part of over largestPart bytes, which bounds the memory of those that wait.
 	largestPart = 8 << 10
 )
@@ -27,6 +29,9 @@ type Checker struct {
 	batches []*checkBatch
 	// latest has each slot's last notice that is being verified. A follower gets most twice.
 	latest map[message.Slot]*arrival
+	// early did not verify, oldest first, and have earlySize bytes.
+	early     []*arrival
+	earlySize int
 }
 
 // arrival is a notice that has been read, and not yet taken in.
@@ -129,5 +134,30 @@ func (c *Checker) finish(a *arrival, verified bool) {
 	default:
 		err = c.flood.ReceivePart(a.held.Signed, a.via, a.answer)
 	}
+	if a.answer == nil && errors.Is(err, message.ErrUnverified) {
+		c.keepEarly(a)
+	}
 	a.done(err)
+}
+
+// keepEarly is for a notice that may have overtaken the news of its key. Its sender would not repeat it until its answer was overdue.
+func (c *Checker) keepEarly(a *arrival) {
+	size := len(a.held.Signed)
+	if size > earlyBytes {
+		return
+	}
+	c.early, c.earlySize = append(c.early, &arrival{held: a.held, via: a.via, done: func(error) {}}), c.earlySize+size
+	for c.earlySize > earlyBytes {
+		c.earlySize -= len(c.early[0].held.Signed)
+		c.early[0], c.early = nil, c.early[1:]
+	}
+}
+
+// Retry is for when a key has changed. It takes in the notices that came ahead of that.
+func (c *Checker) Retry() {
+	early := c.early
+	c.early, c.earlySize = nil, 0
+	for _, a := range early {
+		c.Receive(a.held.Signed, a.via, a.done)
+	}
 }
