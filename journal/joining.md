@@ -57,6 +57,8 @@ It also found that the LAN believed whichever derived key the charter named, so 
 
 And a stolen ticket could grant an honest node's key again, with no place. A node's key now signs its own grant too, which costs 68 bytes.
 
+After `--superseded`, an agent kept asking on a connection that its controller had opened under the old key, refused each answer, and so fetched no release. The tests' small sites have both in one process, and missed it. A client now drops its connections at any news of keys.
+
 Agents and standbys hear no link, so members pass statements over their sessions. Agents are sent nothing until a signer has said something about their site.
 
 ## Founding

@@ -5,7 +5,10 @@ import (
 	"crypto/rand"
 	"crypto/tls"
 	"net"
+	"net/http"
+	"net/http/httptest"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"lodestar/internal/dtn/contact"
@@ -193,5 +196,32 @@ func TestRevokingAStolenTicketLeavesItsMembersTheirPlaces(t *testing.T) {
 	revoked := stated(must(signing.Read(root.Public(), nil).Roll(origin, all).Revoke(full.Granting.Public())))
 	if err := shake(t, one.knowing(revoked).tls(), other.knowing(revoked).tls()); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestAClientLeavesAConnectionOnceItsKeyIsRevoked(t *testing.T) {
+	full := ticket(root, site, signing.Ticket)
+	agent, before, after := joined(full, signing.Machine, "machine/0"), joined(full, signing.Member, "replica/0"), joined(full, signing.Member, "replica/0")
+	serving, asking := guard.New(before.config, before.own), guard.New(agent.config, agent.own)
+	var asked atomic.Int32
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { asked.Add(1) }))
+	server.Listener = tls.NewListener(server.Listener, serving.TLS(before.place, nil))
+	server.Start()
+	defer server.Close()
+	client := &http.Client{Transport: asking.Transport(&http.Transport{TLSClientConfig: asking.TLS(agent.place, nil)})}
+	ask := func() error {
+		response, err := client.Get("https://" + server.Listener.Addr().String())
+		if err != nil {
+			return err
+		}
+		return response.Body.Close()
+	}
+	if err := ask(); err != nil {
+		t.Fatal(err)
+	}
+	serving.Know(origin, after.own)
+	asking.Know(origin, agent.knowing(stated(signing.KeyChange{Revoke: []signing.Key{before.own.Keys[0].Public()}})).own)
+	if err := ask(); err != nil || asked.Load() != 2 {
+		t.Errorf("with its new key the controller was asked %d times: %v", asked.Load(), err)
 	}
 }

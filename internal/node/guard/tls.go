@@ -5,6 +5,7 @@ import (
 	"crypto/x509"
 	"net/http"
 	"slices"
+	"sync/atomic"
 
 	"lodestar/internal/protocol/keys"
 	"lodestar/internal/protocol/wire"
@@ -77,21 +78,30 @@ func (g *Guard) Handler(next http.Handler) http.Handler {
 	})
 }
 
-// Transport does the same for the answers on a connection that is kept open.
-func (g *Guard) Transport(inner *http.Transport) http.RoundTripper { return checked{inner, g} }
+// Transport does the same for a client. It keeps no connection across news of keys, since its peer may have been
+// revoked, or have shown a key that it has replaced since, and would then be refused for as long as that was kept.
+func (g *Guard) Transport(inner *http.Transport) http.RoundTripper {
+	return &checked{Transport: inner, guard: g}
+}
 
 type checked struct {
 	*http.Transport
 	guard *Guard
+	// under is what was known at the last request.
+	under atomic.Pointer[knowledge]
 }
 
-func (c checked) RoundTrip(request *http.Request) (*http.Response, error) {
+func (c *checked) RoundTrip(request *http.Request) (*http.Response, error) {
+	if known := c.guard.known.Load(); c.under.Swap(known) != known {
+		c.CloseIdleConnections()
+	}
 	response, err := c.Transport.RoundTrip(request)
 	if err != nil || response.TLS == nil {
 		return response, err
 	}
-	if err := c.guard.Check(*response.TLS); err != nil {
+	if err := c.guard.Check(*response.TLS); err != nil { // the connection was busy when the news came
 		_ = response.Body.Close() // it is refused anyway
+		c.CloseIdleConnections()
 		return nil, err
 	}
 	return response, nil
