@@ -4,12 +4,14 @@ Each row has the last figure, and links to its method. A goal that is not here w
 
 ## 4.0
 
-**Not begun:** patches in parts, a middle effort, releases of 300 GB; carriers; the plan stored by link, a budget for status, a flat cost for each machine of a rollout; tickets and rotation; stacks.
+**Not begun:** patches in parts, a middle effort, releases of 300 GB; carriers; the plan stored by link, a budget for status, a flat cost for each machine of a rollout; stacks.
 
 | Goal | Result | What holds it |
 |---|---|---|
 | No known issue runs the wrong thing or breaks order | [Some remain](../README.md#known-issues) | See [the scheduled run](bugs/scheduled-run-outlives-its-shim.md), [the deploy that was never sent](one-way-back.md), and [the refuted limits](impossible-rows.md). The full read just before each start was not tried |
 | Fewer lines of rules in `ground/ledger` and `cluster` | Without tests, 13,844 became 14,315, and 28,904 became 30,614 | What serves 3.1 beside the new rules stays for one release. [Stamps](stamps.md) and [repeats](a-change-is-fixed.md) each took more lines than they replaced |
+| Every key can be replaced, and traffic keys change daily | [Not the root, and none by the calendar](rekeying.md#what-differs-from-the-plan-and-what-that-gives-up) | The root also signs passes and endorsements, and derives the API's authority. A daily key would give a thief no less |
+| A derived key is good only for a wiped node's upgrade | It is good for everything until it is revoked, and then for nothing | The ground would have to believe reports under a stolen key |
 | `ledger/ties` | Not cut out | It needs `Step` and `Pair` moved out of the ledger first |
 | Each rule is drawn by the seeds, and judged by the fault run | Rule 2 has neither. Rules 3 and 6 have no rule of their own in the fault run | Not built yet |
 | No decision matches English | The ground still reads a note's words in three places, and so does part of the lab | Not built yet |
