@@ -1,6 +1,7 @@
 package board_test
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -208,4 +209,15 @@ func TestPagesLeadWithWhatNeedsAPersonAndTakeWords(t *testing.T) {
 	if clusters := must(r.board.Clusters(r.view(), api.Search{})).Items; clusters[0].Name != "c" || clusters[2].Name != "a" {
 		t.Errorf("the clusters are %+v", clusters)
 	}
+}
+
+func TestAnUpdateThatIsTooLargeIsLeftForALaterAsking(t *testing.T) {
+	r, watch := newRig(t), &board.Watch{Most: 2}
+	r.deploy("nav", "", "a", "b", "c")
+	_, _, err := r.board.Changes(r.view(), *watch)
+	if !errors.Is(err, board.ErrMany) {
+		t.Errorf("three rows meet %v", err)
+	}
+	watch.Most = 3
+	r.expect(r.board, watch, "whole nav/a nav/b nav/c")
 }

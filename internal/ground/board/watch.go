@@ -1,6 +1,7 @@
 package board
 
 import (
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"slices"
@@ -39,6 +40,15 @@ type Watch struct {
 	Since Cursor
 	// Brief is set if the watcher takes Update.Heard. Otherwise it is sent every row of a site that has reported.
 	Brief bool
+	// Most, unless it is zero, is the most rows and sites that the update may have.
+	Most int
+}
+
+// ErrMany says that an update would have more than Watch.Most.
+var ErrMany = errors.New("the update is large")
+
+func (w Watch) isExceeded(update api.Update, entries []entry) bool {
+	return w.Most > 0 && len(entries)+len(update.Heard) > w.Most
 }
 
 // Changes gives what has changed since a cursor, or every row where that cannot be told, and the next cursor.
@@ -51,6 +61,9 @@ func (b *Board) Changes(view status.View, watch Watch) (api.Update, Cursor, erro
 		b.forecast(view, func(yield func(*cell) bool) { b.scope(r).cells((*shape).needsForecast)(yield) })
 	}
 	update, entries, next := b.changes(view, r, watch)
+	if watch.isExceeded(update, entries) {
+		return api.Update{}, Cursor{}, ErrMany
+	}
 	update.Rows, update.Now = rowsOf(view, entries), view.Now()
 	return update, next, nil
 }
@@ -84,6 +97,9 @@ func (b *Board) changes(view status.View, r request, watch Watch) (update api.Up
 		// A row with a time of its own must follow its site's, which the watcher gives to every row there.
 		if update.Whole || differs(cell) || reported && watch.Brief == cell.shape.ownTime {
 			entries = append(entries, cell.entry(!watch.NoForecast))
+		}
+		if watch.isExceeded(update, entries) {
+			break
 		}
 	}
 	// Such a caller's words come from its view, so it is sent the same rows again once that has caught up.

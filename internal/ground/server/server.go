@@ -58,6 +58,7 @@ type Server struct {
 	parts  *parts
 	board  *board.Board
 	news   news
+	turns  turns
 	// signingOn counts the device flows under way.
 	signingOn atomic.Int32
 }
@@ -98,7 +99,7 @@ var withoutMajority = []string{"/v1/replica", "/v1/vouch"}
 
 // New builds the routes. It may be called off the loop.
 func New(config Config) *Server {
-	s := &Server{config: config, ground: config.Ground, board: board.New(rand.Text()[:12])}
+	s := &Server{config: config, ground: config.Ground, board: board.New(rand.Text()[:12]), turns: make(turns, mostTurns)}
 	s.news.next, s.news.hurry = make(chan struct{}), make(chan struct{}, 1)
 	routes := http.NewServeMux()
 	s.api = humago.New(routes, description())

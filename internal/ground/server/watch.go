@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"time"
 
@@ -54,30 +55,63 @@ func (s *Server) watch(ctx context.Context, in *watched, send sse.Sender) error 
 			watch.Since = board.Cursor{}
 		}
 		began := time.Now()
-		type answer struct {
-			update api.Update
-			next   board.Cursor
+		update, err := sendChanges(ctx, s, caller, &watch, fewRows, send)
+		if errors.Is(err, board.ErrMany) {
+			update, err = sendInTurn(ctx, s, &watch, send)
 		}
-		asked := watch
-		got, err := ask(ctx, s, caller, func(view status.View) (got answer, err error) {
-			got.update, got.next, err = s.board.Changes(view, asked)
-			return got, err
-		})
-		watch.Since = got.next
-		if watch.Brief {
-			got.update.Cursor = got.next.String()
-		}
-		if err != nil || send.Data(got.update) != nil {
+		if err != nil {
 			return err
 		}
-		if got.update.Whole {
-			wholeDue = time.Now().Add(wholeEvery * time.Duration(1+max(0, len(got.update.Rows)-1)/rowsPerWhole))
+		if update.whole {
+			wholeDue = time.Now().Add(wholeEvery * time.Duration(1+max(0, update.rows-1)/rowsPerWhole))
 		}
 		// A replica that is busy answers slowly, and so is asked less often.
 		if caller, err = s.await(ctx, max(updateEvery, 2*time.Since(began)), func() bool { return s.board.HasNews(watch.Query, watch.Since) }); err != nil {
 			return err
 		}
 	}
+}
+
+// sent is what a watch keeps of an update.
+type sent struct {
+	whole bool
+	rows  int
+}
+
+// sendChanges moves the watch on. Unless most is zero, it sends no more rows than that.
+func sendChanges(ctx context.Context, s *Server, caller api.Caller, watch *board.Watch, most int, send sse.Sender) (sent, error) {
+	type answer struct {
+		update api.Update
+		next   board.Cursor
+	}
+	asked := *watch
+	asked.Most = most
+	got, err := ask(ctx, s, caller, func(view status.View) (got answer, err error) {
+		got.update, got.next, err = s.board.Changes(view, asked)
+		return got, err
+	})
+	if err != nil {
+		return sent{}, err
+	}
+	watch.Since = got.next
+	if watch.Brief {
+		got.update.Cursor = got.next.String()
+	}
+	return sent{got.update.Whole, len(got.update.Rows)}, send.Data(got.update)
+}
+
+func sendInTurn(ctx context.Context, s *Server, watch *board.Watch, send sse.Sender) (sent, error) {
+	end, err := s.turns.take(ctx, func() error { return send.Comment("waiting") })
+	if err != nil {
+		return sent{}, err
+	}
+	defer end()
+	// The token may have been revoked meanwhile.
+	caller, err := s.authenticate(ctx, ctx.Value(credentialKey{}).(credential).token)
+	if err != nil {
+		return sent{}, err
+	}
+	return sendChanges(ctx, s, caller, watch, 0, send)
 }
 
 func (s *Server) pulse(ctx context.Context, _ *nothing, send sse.Sender) error {
