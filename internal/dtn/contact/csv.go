@@ -299,7 +299,7 @@ func (s Schedule) CSV(name func(Node) string, copied Copy) []byte {
 	out := csv.NewWriter(&text)
 	// The mark heads an empty column, where it outlasts a spreadsheet's sorting and troubles no reader of CSV.
 	header := columnNames
-	if mark := copied.mark(); mark != "" {
+	if mark := s.marks(copied); mark != "" {
 		header = append(slices.Clip(header), mark)
 	}
 	_ = out.Write(header) // a buffer cannot fail

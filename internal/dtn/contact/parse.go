@@ -109,7 +109,11 @@ func parse(sites map[string]Node, name string, data []byte, epoch *origin) (*Pla
 		return nil, &ParseError{Cause: ErrNoContacts}
 	}
 
-	s := Schedule{Metered: metered, Contacts: make([]Contact, 0, len(contacts))}
+	period, err := readPeriod(text)
+	if err != nil {
+		return nil, &ParseError{Cause: err}
+	}
+	s := Schedule{Period: period, Metered: metered, Contacts: make([]Contact, 0, len(contacts))}
 	for _, c := range contacts {
 		s.Contacts = append(s.Contacts, c.Contact)
 	}

@@ -36,6 +36,9 @@ func (p *Plan) FollowedBy(next *Plan, now time.Time) (*Plan, error) {
 		return nil, err
 	}
 	s := next.schedule
+	if s.Period > 0 && len(kept) > 0 {
+		return nil, errKeptWouldRepeat
+	}
 	s.Contacts, s.Metered = slices.Concat(kept, s.Contacts), slices.Clone(s.Metered)
 	for _, c := range kept {
 		if p.Metered(c.From, c.To) {
@@ -48,6 +51,9 @@ func (p *Plan) FollowedBy(next *Plan, now time.Time) (*Plan, error) {
 // Merge is the plan with part's links replaced over the time that part spans. A metered link stays so.
 // If part OnlyAdds, it replaces them only while its own contacts last.
 func (p *Plan) Merge(part *Plan, now time.Time) (*Plan, error) {
+	if part.schedule.Period > 0 {
+		return p.mergeRepeating(part)
+	}
 	start, end := part.Span()
 	lastStart := now
 	for _, c := range part.schedule.Contacts {

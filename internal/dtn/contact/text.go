@@ -6,9 +6,9 @@ import (
 	"time"
 )
 
-// Text writes contacts and metered links in ION's form, with absolute times. It has no way to say that they repeat.
+// Text writes contacts and metered links in ION's form, with absolute times.
 func (s Schedule) Text(copied Copy) (text []byte) {
-	if mark := copied.mark(); mark != "" {
+	if mark := s.marks(copied); mark != "" {
 		text = fmt.Appendln(text, mark)
 	}
 	for _, c := range s.Contacts {

@@ -64,10 +64,11 @@ func Recover(backup *contact.Plan, copies []Copy) (*contact.Plan, error) {
 	for _, c := range copies {
 		rank[c.Site], sources = len(sources), append(sources, c.Plan)
 	}
-	var all contact.Schedule
+	// The plan may have begun or ceased to repeat between two of them.
+	all := contact.Schedule{Period: sources[len(sources)-1].Schedule().Period}
 	for k, source := range sources {
-		part := source.Only(slices.DeleteFunc(source.Links(), func(l contact.Link) bool { return max(rank[l.From], rank[l.To]) != k })).Schedule()
-		all.Contacts, all.Metered, all.Period = append(all.Contacts, part.Contacts...), append(all.Metered, part.Metered...), part.Period
+		part := source.Only(slices.DeleteFunc(source.Links(), func(l contact.Link) bool { return max(rank[l.From], rank[l.To]) != k }))
+		all.Contacts, all.Metered = append(all.Contacts, part.Within(all.Period)...), append(all.Metered, part.Schedule().Metered...)
 	}
 	return contact.NewPlan(all)
 }

@@ -89,24 +89,27 @@ func Plan(fleet spec.Fleet, charter message.Charter, old, file *contact.Plan, me
 	} else if start.After(now) {
 		takesOver = start
 	}
+	var needed []contact.Link
+	repeats := file.Schedule().Period > 0
 	plan, err := splice(file, now)
 	if err == nil {
-		plan, err = plan.WithBygone(old, lifelines(charter, old, plan, behind, now), now)
+		needed = lifelines(charter, old, plan, behind, now)
+		plan, err = plan.WithBygone(old, needed, now)
 	}
 	if err != nil {
 		return Draft{}, api.Errorf(api.Invalid, "%v", err)
 	}
 	draft := newDraft(fleet, charter)
-	if !charter.InheritsPlan() && slices.Equal(file.Schedule().Contacts, old.Schedule().Contacts) && slices.Equal(file.Schedule().Metered, old.Schedule().Metered) && old.Schedule().Period == 0 {
+	if !charter.InheritsPlan() && slices.Equal(file.Schedule().Contacts, old.Schedule().Contacts) && slices.Equal(file.Schedule().Metered, old.Schedule().Metered) && old.Schedule().Period == file.Schedule().Period {
 		return draft, nil
 	}
-	if merge && !end.After(now) {
+	if merge && !repeats && !end.After(now) {
 		return Draft{}, api.Errorf(api.Invalid, "the file has no contact after %s; check its times and --epoch", stamp(now))
 	}
 	if !draft.reachesAny(plan, takesOver) {
 		return Draft{}, api.Errorf(api.Invalid, "the plan has no contact from the ground to any site after %s; check its node numbers and --epoch", stamp(now))
 	}
-	if merge && !file.OnlyAdds() {
+	if merge && !repeats && !file.OnlyAdds() {
 		draft.checkEnds(old, file, now)
 	}
 	draft.Charter.Plan = plan.Encode()
@@ -114,7 +117,7 @@ func Plan(fleet spec.Fleet, charter message.Charter, old, file *contact.Plan, me
 		return draft, nil
 	}
 	if size := len(draft.Charter.Plan); size > contact.MaxSize {
-		return Draft{}, api.Errorf(api.Invalid, "the plan would have %d contacts in %v, and the limit is %v; plan less far ahead",
+		return Draft{}, api.Errorf(api.Invalid, "the plan would have %d contacts in %v, and the limit is %v; plan less far ahead, or mark one period with "+contact.RepeatMark,
 			len(plan.Schedule().Contacts), units.Size(size), units.Size(contact.MaxSize))
 	}
 	if keeps := len(plan.Schedule().Contacts) > len(file.Schedule().Contacts); keeps && charter.InheritsPlan() {
@@ -137,6 +140,7 @@ func Plan(fleet spec.Fleet, charter message.Charter, old, file *contact.Plan, me
 		changesFrom[link.From] = earlier(changesFrom[link.From], d.first)
 	}
 	draft.compareMarks(old, plan, file, merge)
+	draft.comparePeriods(old, plan, needed, merge)
 	if len(draft.Changes) == 0 {
 		draft.change("no contact of the next %d days changes", horizon/(24*time.Hour))
 	}
@@ -213,6 +217,25 @@ func (d *Draft) compareMarks(old, plan, file *contact.Plan, merge bool) {
 		case is && !merge && !file.Metered(l.From, l.To):
 			d.warn("%s to %s stays metered, as its contacts before %s are; apply this file again then", d.name(l.From), d.name(l.To), stamp(start))
 		}
+	}
+}
+
+// comparePeriods is given the lifelines, which a plan that repeats cannot keep.
+func (d *Draft) comparePeriods(old, plan *contact.Plan, needed []contact.Link, merge bool) {
+	was, is := old.Schedule().Period, plan.Schedule().Period
+	switch {
+	case is > 0 && is != was:
+		d.change("the plan repeats every %v", is)
+	case is == 0 && was > 0 && merge:
+		d.warn("the plan no longer repeats: it is written out until 30 days after this file; to keep it repeating, merge a file that has %s", contact.RepeatMark)
+	case is == 0 && was > 0:
+		d.change("the plan no longer repeats")
+	}
+	if is == 0 {
+		return
+	}
+	for _, l := range needed[:min(len(needed), mostLinks)] {
+		d.warn("%s to %s is dropped, and may be the only way that one of them knows; give it a contact until both have this plan", d.name(l.From), d.name(l.To))
 	}
 }
 

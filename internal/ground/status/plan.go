@@ -8,7 +8,7 @@ import (
 	"lodestar/internal/dtn/contact"
 )
 
-// repeatsShown is how much of a repeating plan is written out.
+// repeatsShown is how much is written out of a lab's plan, which may repeat more often than a file can say.
 const repeatsShown = 30 * 24 * time.Hour
 
 // PlanFile is the plan in force, for the links that the caller may see.
@@ -30,8 +30,8 @@ func (v View) PlanFile(query api.PlanQuery) (api.PlanFile, error) {
 		return !v.seesLink(l) || known && l.From != site && l.To != site
 	}))
 	seen := plan.Schedule()
-	if seen.Period > 0 {
-		seen.Contacts = slices.Collect(Windows(plan, v.now, v.now.Add(repeatsShown)))
+	if seen.Period > 0 && seen.Period < contact.LeastPeriod {
+		seen.Contacts, seen.Period = slices.Collect(Windows(plan, v.now, v.now.Add(repeatsShown))), 0
 	}
 	var text string
 	if charter := fleet.Charter; charter.Version < v.Ledger.Reformed() || charter.InheritsPlan() {
