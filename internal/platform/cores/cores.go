@@ -28,3 +28,11 @@ func Oversubscribe() {
 		runtime.GOMAXPROCS(threadsEach * (Count() + 1))
 	}
 }
+
+// Moderate takes back most of Oversubscribe, in a process whose collections last for seconds.
+// The collector runs on every thread that it may, and the loop would get only a quarter of a core meanwhile.
+func Moderate() {
+	if counted.Load() > 0 {
+		runtime.GOMAXPROCS(Count() + 1)
+	}
+}

@@ -9,6 +9,8 @@ import (
 	"runtime/metrics"
 	"sync"
 	"sync/atomic"
+
+	"lodestar/internal/platform/cores"
 )
 
 // The garbage allowed is the usual up to allowance, and never under leastPercent
@@ -17,6 +19,9 @@ const (
 	allowance    = 64 << 20
 	leastPercent = 15
 )
+
+// slowToRead is a heap, counting only what holds pointers, that takes about a second to collect.
+const slowToRead = 2 << 30
 
 // Start bounds the garbage for good, unless GOGC says how to collect.
 func Start() {
@@ -36,9 +41,12 @@ func Allow(bytes uint64) { extra.Store(bytes) }
 
 // adjust runs again after each collection.
 func adjust(struct{}) {
-	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}}
 	metrics.Read(live)
 	debug.SetGCPercent(percentFor(live[0].Value.Uint64()))
+	if live[1].Value.Uint64() > slowToRead {
+		cores.Moderate()
+	}
 	runtime.AddCleanup(new(*byte), adjust, struct{}{})
 }
 
