@@ -55,6 +55,8 @@ type site struct {
 	record *ledger.Site
 	// standing is nil for a relay or the ground.
 	standing *api.Cluster
+	// troubled and silent are the standing's. Every summary counts them, and would wait for memory at each site.
+	troubled, silent bool
 	// report is the sighting that its rows share, with no age. It is replaced, never changed.
 	report *api.Sighting
 	// heard is the tick at which report last changed, and changed that at which anything here did.
@@ -243,6 +245,7 @@ func (b *Board) readStanding(view status.View, site *site) {
 		b.relabelled = b.tick
 	}
 	site.standing = standing
+	site.troubled, site.silent = standing != nil && standing.Troubled(), standing != nil && standing.Silent()
 	if report != nil {
 		report.AgeSeconds = 0
 	}

@@ -73,10 +73,10 @@ func (b *Board) counts(r request) api.Summary {
 			continue
 		}
 		summary.Clusters++
-		if site.standing.Troubled() {
+		if site.troubled {
 			summary.Troubled++
 		}
-		if site.standing.Silent() {
+		if site.silent {
 			summary.Silent++
 			if summary.Silent <= mostSilent {
 				summary.SomeSilent = append(summary.SomeSilent, site.name)
