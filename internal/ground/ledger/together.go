@@ -104,17 +104,22 @@ func (l *Ledger) scratch(submits []Submit) *Ledger {
 		for _, cluster := range clusters {
 			keys = append(keys, sitePrefix+cluster)
 		}
-		for _, pair := range l.Touched(Change{App: submit.Submission.App}) { // a rollback halts waves elsewhere
-			keys = append(keys, sitePrefix+pair.Cluster)
+		app := l.apps[submit.Submission.App]
+		if app != nil { // a rollback halts waves elsewhere
+			for cluster := range app.clusters {
+				keys = append(keys, sitePrefix+cluster)
+			}
 		}
 	}
 	scratch.unshare(keys)
 	for _, submit := range submits {
 		if app := scratch.apps[submit.Submission.App]; app != nil {
 			app.clusters, app.Offered, app.Upgrades = maps.Clone(app.clusters), slices.Clone(app.Offered), slices.Clone(app.Upgrades)
-			for pair := range scratch.pairsOf(app) {
+			clusters := slices.Collect(maps.Keys(app.clusters))
+			each(l, len(clusters), func(i int) {
+				pair := scratch.Pair(clusters[i], app.Name)
 				*pair = *pair.clone()
-			}
+			})
 		}
 	}
 	return &scratch
