@@ -78,6 +78,11 @@ func Read[T any](g *Ground, caller api.Caller, question func(status.View) (T, er
 	})
 }
 
+// Current gives the time, once this replica knows all that was saved before the call. It waits behind no question.
+func Current(g *Ground, done func(time.Time, error)) {
+	g.read(func(err error) { done(g.config.Node.Now().UTC().Truncate(time.Second), err) })
+}
+
 // Oversee is Read for the leader's own use. It costs no message, and so may be a moment old.
 // On any other replica it gives the zero value.
 func Oversee[T any](g *Ground, question func(status.View) (T, error), done func(T, error)) {

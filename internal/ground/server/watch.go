@@ -10,6 +10,7 @@ import (
 	"github.com/danielgtaylor/huma/v2/sse"
 
 	"lodestar/api"
+	"lodestar/internal/ground"
 	"lodestar/internal/ground/board"
 	"lodestar/internal/ground/status"
 	"lodestar/internal/platform/wait"
@@ -116,11 +117,9 @@ func sendInTurn(ctx context.Context, s *Server, watch *board.Watch, send sse.Sen
 
 func (s *Server) pulse(ctx context.Context, _ *nothing, send sse.Sender) error {
 	for told := s.board.Changed(); ; {
-		// The read also lets the board see what time has changed.
-		now, err := ask(ctx, s, api.Caller{}, func(view status.View) (time.Time, error) {
-			s.board.Advance(view)
-			return view.Now(), nil
-		})
+		// After a release to all, questions wait for longer than a client bears silence.
+		now, err := onLoop(ctx, s, func(done func(time.Time, error)) { ground.Current(s.ground, done) })
+		s.ledgerChanged() // so that the board sees what time has changed
 		changed := s.board.Changed()
 		if err != nil || send.Data(api.Pulse{Now: now, Changed: changed != told}) != nil {
 			return err
