@@ -126,7 +126,7 @@ func (gate *Gate) note(s strain) {
 // IsStrained reports whether work is waiting, so that what can wait should.
 func (gate *Gate) IsStrained() bool {
 	gate.review()
-	return gate.g.loop.Elapsed() < gate.strainedUntil || gate.g.follower.pairs > pairsASlice
+	return gate.g.loop.Elapsed() < gate.strainedUntil || max(gate.g.follower.pairs, len(gate.g.follower.pending)) > pairsASlice
 }
 
 // gap is the least time between routine submissions.

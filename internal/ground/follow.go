@@ -237,25 +237,37 @@ func (f *follower) work(cluster string) (cost int) {
 	return 1 + len(work.apps)
 }
 
-// draftAhead encodes the intents of a site and of those that come next, on several cores.
+// draftAhead encodes the intents of a site and of those that come next, on several cores. Sites are
+// also finished out of turn, so it keeps what it has, and drafts no more than a slice will use.
 func (f *follower) draftAhead(cluster string) {
-	o, clusters := &f.g.outbox, append(f.agenda.Next(pairsASlice/2), cluster)
-	o.drafts = nil
+	o, clusters, pairs := &f.g.outbox, []string{cluster}, 0
+	for _, name := range f.agenda.Next(pairsASlice / 2) {
+		_, drafted := o.drafts[name]
+		if drafted || pairs >= pairsASlice {
+			break
+		}
+		clusters, pairs = append(clusters, name), pairs+len(f.appsToPost(name))
+	}
 	drafts := make([][]draft, len(clusters))
 	f.g.loop.Each(len(clusters), func(i int) {
-		work := f.pending[clusters[i]]
-		apps := maps.Keys(work.apps)
-		if work.repost {
-			apps = maps.Keys(f.offered[clusters[i]])
-		}
-		for app := range apps {
+		for _, app := range f.appsToPost(clusters[i]) {
 			drafts[i] = append(drafts[i], o.draftsOf(ledger.Change{Cluster: clusters[i], App: app})...)
 		}
 	})
-	o.drafts = make(map[string][]draft, len(clusters))
+	if o.drafts == nil {
+		o.drafts = make(map[string][]draft, len(clusters))
+	}
 	for i, name := range clusters {
 		o.drafts[name] = drafts[i]
 	}
+}
+
+// appsToPost are a pending site's, in any order.
+func (f *follower) appsToPost(cluster string) []string {
+	if f.pending[cluster].repost {
+		return slices.Collect(maps.Keys(f.offered[cluster]))
+	}
+	return slices.Collect(maps.Keys(f.pending[cluster].apps))
 }
 
 func (f *follower) changedPairs(cluster string, work *siteWork) (pairs []*ledger.Pair) {
