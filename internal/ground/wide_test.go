@@ -132,3 +132,28 @@ func TestAnUrgentCommandOvertakesAReleaseToAllAndStarvesNone(t *testing.T) {
 		t.Errorf("the first site has %d steps", len(steps))
 	}
 }
+
+// A search for wanted contact time does that to a new leader's sites.
+func TestSitesThatAreFinishedOutOfTurnHaveNoOthersDraftedAgain(t *testing.T) {
+	s := newTrio(t, 3)
+	names := s.widen(1000)
+	s.save(lt.Deploy(1, names...))
+	s.Run(time.Minute)
+	g, made := s.leader().ground, map[*draft]bool{}
+	g.outbox.forget()
+	g.follower.lead()
+	if !g.gate.IsStrained() {
+		t.Error("a leader with every intent to post has time for other work")
+	}
+	for _, name := range slices.Backward(names) {
+		g.follower.agenda.Finish(name)
+		for _, drafts := range g.outbox.drafts {
+			for i := range drafts {
+				made[&drafts[i]] = true
+			}
+		}
+	}
+	if len(made) == 0 || len(made) > len(names) {
+		t.Errorf("%d intents were drafted ahead, for %d sites", len(made), len(names))
+	}
+}
