@@ -154,7 +154,9 @@ func (r Rules) openSignature(signature []byte) (Approved, error) {
 	if grant := approved.Grant; grant != nil && !slices.ContainsFunc(r.Statements, grant.Is) {
 		r = r.With(*grant)
 	}
-	return r.approve(approved.Build)
+	build, err := r.approve(approved.Build)
+	build.approval = approved // with its paths
+	return build, err
 }
 
 // Later gives whichever of two specs' signatures was made later, and refuses the next if it is the earlier. A stolen ground could
