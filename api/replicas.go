@@ -104,7 +104,7 @@ func (r Replica) Describe() string {
 	case r.Leader < 0:
 		return "knows no leader"
 	case r.Keyless:
-		return "it lacks the ground's key; install its new keys file, and restart it"
+		return "it lacks the ground's key; approve its own if `lodestar keys` shows that as pending, or else install its new keys file, and restart it"
 	case r.Deaf:
 		return "it does not hear a link that the others do"
 	case r.NoLogbooks:

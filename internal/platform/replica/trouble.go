@@ -23,7 +23,7 @@ func (t Trouble) String() string {
 	return [...]string{
 		"", "it is out of the other replicas' reach", "it has not rejoined the other replicas", "its disk takes no writes",
 		"it could not store a release; its disk may be full", "it does not hear a link that the others do", "it reaches few of the machines that the others do",
-		"it lacks the site's key; install its new keys file, and restart it",
+		"it lacks the site's key; approve its own if `lodestar keys` shows that as pending, or else install its new keys file, and restart it",
 	}[t]
 }
 
