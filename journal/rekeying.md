@@ -47,7 +47,7 @@ A hello grows by about 450 bytes with each revocation at the site or the ground,
 
 ## What the histories found
 `history_test.go` plays up to 14 events on real rings: joins, wipes, thefts of members, replicas and the signer, revocations, rotations, restores of either end, replays of any subset of all statements, and contacts one way.
-The first 300 had 19 failures.
+The first 300 had 19 failures. After the fixes below, `-histories 20000 -first-history 100000` had none. It excuses what the last list says of a stolen signer and a forgetful ground.
 
 | What was wrong | Now |
 |---|---|
@@ -65,6 +65,9 @@ And a stolen signer could grant itself a member of the ground through a hello, a
 
 On real processes, a deploy straight after the ground's new key did not arrive in three runs of four. It overtook the slice that had the key, was dropped, and would have been repeated only once its answer was overdue.
 A node now keeps the last megabyte of notices that did not verify, and tries them again when a key changes. Four runs of four then took 2 to 3 s. The simulator had passed, since it only came late.
+
+Among 10,000 sites, a secret that was deployed straight after a revocation was sealed to the stolen key in two tries of six, since so large a charter reaches the ring off the loop.
+The ground now answers "unavailable" for a site whose statements the ledger has and the ring lacks, and the client asks again.
 
 ## What the simulator found
 `lab sim --draw` changes keys in 15% of its seeds, among all other faults. Its radio seals nothing, so `hops.go` marks each bundle with its hop's key, drops one whose mark differs, and carries the real hellos.

@@ -93,7 +93,8 @@ func (g *Ground) addCargo(cargo *Cargo, pair *ledger.Pair) {
 	lost = slices.DeleteFunc(lost, func(id digest.Sum) bool { return slices.Contains(releases, id) })
 	cargo.Releases, cargo.Lost = slices.Concat(cargo.Releases, releases, lost), append(cargo.Lost, lost...)
 	if to := fleet.Node(pair.Cluster); len(releases)+len(lost) > 0 && !message.Public(pair.App) {
-		cargo.Seal = func(label string, secret []byte) ([]byte, error) { return g.config.Keys.Seal(to, label, secret) }
+		seal := sealer(g)
+		cargo.Seal = func(label string, secret []byte) ([]byte, error) { return seal(to, label, secret) }
 	}
 }
 

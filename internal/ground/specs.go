@@ -67,15 +67,16 @@ func (g *Ground) seal(submit ledger.Submit, done func(ledger.Submit, error)) {
 		nodes[name] = g.ledger.Fleet().Node(name)
 	}
 	var failure error
+	seal := sealer(g)
 	g.loop.Go(func() {
 		for _, name := range names {
 			app := submit.Specs[name]
 			app.Sealed, failure = submission.SecretsOn(name).Seal(submission.App, func(label string, secret []byte) ([]byte, error) {
-				return g.config.Keys.Seal(nodes[name], label, secret)
+				return seal(nodes[name], label, secret)
 			})
 			submit.Specs[name] = app
 			if failure != nil {
-				// The charter that names a new cluster has not reached this replica.
+				// The charter that names a new cluster, or its new key, has not reached this replica.
 				failure = api.Errorf(api.Unavailable, "%s: %v", name, failure)
 				return
 			}

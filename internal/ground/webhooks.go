@@ -93,7 +93,7 @@ func (g *Ground) sealWebhook(id string, opened ledger.OpenedWebhook) (hook ledge
 	}
 	// All of PagerDuty's integrations have one address.
 	hook = ledger.Webhook{ID: id, Host: ledger.HostOf(opened.URL), Fingerprint: g.config.Keys.Fingerprint(wire.Encode(opened.URL + opened.RoutingKey))}
-	hook.Sealed, err = g.config.Keys.Seal(g.config.Node.Charter().Ground().Node, webhookLabel(hook), wire.Encode(opened))
+	hook.Sealed, err = sealer(g)(g.config.Node.Charter().Ground().Node, webhookLabel(hook), wire.Encode(opened))
 	return hook, err
 }
 
