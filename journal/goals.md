@@ -4,7 +4,7 @@ Each row has the last figure, and links to its method. A goal that is not here w
 
 ## 4.0
 
-**Not begun:** patches in parts, a middle effort, releases of 300 GB; carriers; the plan stored by link, a budget for status, a flat cost for each machine of a rollout; stacks.
+**Not begun:** the plan stored by link; macOS and Windows, errors that come home unasked, a site of three with one dead, and updating the machines themselves.
 
 | Goal | Result | What holds it |
 |---|---|---|
@@ -15,17 +15,22 @@ Each row has the last figure, and links to its method. A goal that is not here w
 | `ledger/ties` | Not cut out | It needs `Step` and `Pair` moved out of the ledger first |
 | Each rule is drawn by the seeds, and judged by the fault run | Rule 2 has neither. Rules 3 and 6 have no rule of their own in the fault run | Not built yet |
 | No decision matches English | The ground still reads a note's words in three places, and so does part of the lab | Not built yet |
-| Each new feature has its draws, and its rule in the fault run | Sending ahead and asking for time have both, and a fleet file has draws. Builders' checks, lending, known layers and admission have neither | Not built yet |
+| Each new feature has its draws, and its rule in the fault run | Known layers have no draws. The logbook's budget, the new patch formats and wide rollouts have no rule of their own there | Not built yet |
 | A delivery within twice the hardware's limit | [Seven to ten times](where-the-time-goes.md#what-stands-in-the-way-of-twice-the-limit) | The stages do not overlap, and a machine lays files out only once it has them all |
 | Installs and upgrades at 0.35 and 0.45 of 3.1's time, with no more bytes | [0.51 and 0.92](real-sizes-timed.md). Spark's install sends 6% more, its upgrade takes twice as long, and a small edit 1.2 times | Saving, and sending only a whole patch |
-| Every fresh seed passes, or has a traced cause | [14 of 2,000 fail](checks-of-4.0.md#fresh-seeds) | Not traced yet |
+| Every fresh seed passes, or has a traced cause | [A few in a thousand fail](checks-of-4.0.md), mostly for a case that the checker lacks | |
+| The same peak memory for 1 GB and 8 GB | [17 to 67% more](very-large-releases.md) | |
+| A flat cost for each machine of a rollout, to 5,000 | [1.1, 1.6 and 3.6 ms](wide-rollouts.md) at 200, 1,600 and 5,000 | A whole step each minute, and each report |
+| 3 kB of status a day for a machine, on the real clock | [2.9 kB at a site of 20](status-budget.md), on a clock 60 times as fast. Smaller sites miss | A site costs about 45 kB whatever its size |
+| A planned contact names its carrier | [Its site does](carriers.md) | |
+| One more site joins 10,000 in 2 s, at a cost that does not grow | [1.6, 2.0 and 2.3 s](joining.md) on three busy cores | The fleet is one record |
 | A build cannot end its replica; a finished patch is made again sooner | [Builds run in the replica's process](builders-add-up.md), and only unfinished ones begin again | Not built yet |
 | An urgent deploy within 5 s on slow disks | [4.4, 5.5 and 4.7 s](slow-disks.md) at worst | |
 | Real costs add 15% to `ack-loss` and `deep-ops` | [16% and 19%](lending.md) | One program's lanes are not lent |
 | Lateness with builds sent ahead, 0.7 | [0.80 to 0.85](sending-builds-ahead.md), with up to 1.6 times the bytes | |
 | Mean lateness with all three changes: 0.3, 0.55, 0.38 and 0.45 | [0.32, 0.48, 0.48 and 0.59](../docs/figures.md#with-builds-sent-ahead-and-time-granted) on `day-small`, `ack-loss`, `storm` and `rush`; seeds 83001 to 83040, at f332622d. With none, `storm` is 1.07 on those, and [1.01 on 192 others](storm-is-no-later.md), where 1.05 is allowed | The misses with all three are not traced. `eclipse` and `deep-ops` were not played |
 | Urgent p99 with them: a tenth, or 0.6 on `rush` | 0.05 on `day-small` and `storm`; 0.38 on `ack-loss`; 0.82 on `rush` | |
-| Lateness with grants, 0.6 on `rush` | [0.89](asking-for-time.md#what-it-gains) | Not traced |
+| Lateness with grants, 0.6 on `rush` | [0.89](asking-for-time.md#what-it-gains) | Mostly relays' lost disks, by the windows that were read |
 | 40,000 sites of 25 apps | [20,000 of 20, and 40,000 of three](twenty-thousand-sites.md#where-it-stands). Urgent work waits 2 to 36 s, where the aims are 0.5 to 5 | The leader's one loop, on which a release to all is one decision |
 
 ## 3.0
