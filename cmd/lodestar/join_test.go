@@ -114,6 +114,7 @@ func TestASiteJoinsWithNoRootKeyAndASpareWithNoLink(t *testing.T) {
 	in.operate("contacts", "apply", write(t, plan, alwaysOn([2]int{1, 2}, [2]int{2, 3}, [2]int{2, 4})))
 	k.says(0, "Waiting for a ticket: aurora", "keys")
 	k.says(0, "aurora", "alerts")
+	k.says(3, "first run `lodestar ticket aurora`", "apply", "-f", app)
 	stranger, _ := writeKey(t, "stranger")
 	k.says(3, "not one of the fleet's signers", "ticket", "aurora", "--key", stranger)
 	ticket, crew := k.ticket("aurora"), k.ticket("aurora", "--agents-only")

@@ -9,6 +9,7 @@ import (
 	"lodestar/internal/content/digest"
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/ground/ledger"
+	"lodestar/internal/protocol/keys"
 	"lodestar/internal/protocol/spec"
 	"lodestar/internal/protocol/wire"
 )
@@ -67,7 +68,7 @@ func (g *Ground) seal(submit ledger.Submit, done func(ledger.Submit, error)) {
 		nodes[name] = g.ledger.Fleet().Node(name)
 	}
 	var failure error
-	seal := sealer(g)
+	seal, charter := sealer(g), g.ledger.Fleet().Charter
 	g.loop.Go(func() {
 		for _, name := range names {
 			app := submit.Specs[name]
@@ -75,11 +76,15 @@ func (g *Ground) seal(submit ledger.Submit, done func(ledger.Submit, error)) {
 				return seal(nodes[name], label, secret)
 			})
 			submit.Specs[name] = app
-			if failure != nil {
-				// The charter that names a new cluster, or its new key, has not reached this replica.
-				failure = api.Errorf(api.Unavailable, "%s: %v", name, failure)
-				return
+			if failure == nil {
+				continue
 			}
+			// The charter that names a new cluster, or its new key, may not have reached this replica.
+			failure = api.Errorf(api.Unavailable, "%s: %v", name, failure)
+			if site, _ := charter.Member(nodes[name]); keys.AwaitsTicket(site) {
+				failure = api.Errorf(api.Conflict, "%s has no key to seal a secret to; first run `lodestar ticket %[1]s`", name)
+			}
+			return
 		}
 	}, func() { done(submit, failure) })
 }
