@@ -73,6 +73,31 @@ func (g *Ground) markClaims(submit ledger.Submit, id digest.Sum) ledger.Submit {
 	})
 }
 
+// markLikeDocker marks a container wherever the level allows it, unless the app already works without the mark.
+func markLikeDocker(g *Ground, submit ledger.Submit) ledger.Submit {
+	if submit.Refused != nil || submit.Submission.Spec.Runtime != spec.Container {
+		return submit
+	}
+	clusters, _ := g.ledger.Targets(submit.Submission)
+	name := submit.Submission.App
+	runs := func(likeDocker bool) bool {
+		return slices.ContainsFunc(clusters, func(cluster string) bool {
+			good, known := g.ledger.ReportedGood(g.ledger.Pair(cluster, name))
+			if !known {
+				return false
+			}
+			old := g.ledger.OriginOf(cluster, name, good).SpecOn(cluster)
+			return old.Runtime == spec.Container && old.Derived.LikeDocker == likeDocker
+		})
+	}
+	if !spec.HasKeysOfCompose(submit.Submission.Spec) && !runs(true) && runs(false) {
+		return submit
+	}
+	return g.derive(submit, clusters, func(cluster string, app *spec.App) {
+		app.Derived.LikeDocker = runsLikeDocker(g.ledger.Fleet().Level(cluster))
+	})
+}
+
 // markAdapts tells the clusters that get a chart whether it must be adapted. It refuses a deploy whose setting one of them would ignore.
 func markAdapts(g *Ground, submit ledger.Submit, id digest.Sum, chart inspect.Chart) ledger.Submit {
 	if submit.Refused != nil || submit.Submission.SpecOf(id).Runtime != spec.Kubernetes {

@@ -10,6 +10,7 @@ import (
 
 	"lodestar/api"
 	"lodestar/internal/content/digest"
+	"lodestar/internal/content/image"
 	it "lodestar/internal/content/image/imagetest"
 	"lodestar/internal/content/release"
 	"lodestar/internal/content/release/releasetest"
@@ -147,6 +148,49 @@ func TestAChartIsAdaptedOnlyWhereThatChangesItAndTheSiteCannotGoBack(t *testing.
 			if at == level.Fourth && adapted != c.adapted || at == level.Third && (adapted != "" || warned != c.adapted) {
 				t.Errorf("at level %v, %s is adapted on %q, with warnings of %q", at, c.what, adapted, warned)
 			}
+		}
+	}
+}
+
+func TestAContainerThatRanUnderThePreviousRulesKeepsThemUntilItsFileAsks(t *testing.T) {
+	artifact, err := release.Open(t.Context(), it.Layout(it.Image{Layers: [][]byte{it.Layer(it.File("run", ""))}}).Write(t.TempDir()))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer artifact.Close()
+	for _, c := range []struct {
+		what string
+		at   level.Level
+		// earlier is what became of a generation with no mark, as release 3.1 saved them.
+		earlier message.State
+		hosts   map[string]string
+		want    bool
+	}{
+		{what: "a new app", at: level.Fourth, want: true},
+		{what: "a site that may go back", at: level.Third},
+		{what: "an app that ran", at: level.Fourth, earlier: message.Running},
+		{what: "an app that failed", at: level.Fourth, earlier: message.Failed, want: true},
+		{what: "an app that ran, and asks", at: level.Fourth, earlier: message.Running, hosts: map[string]string{"plc": "10.0.0.7"}, want: true},
+	} {
+		s, deploy := newTrioAt(t, 3, c.at), lt.Deploy(1, "a", "b")
+		g := s.leader().ground
+		deploy.Spec.Runtime, g.config.Layers = spec.Container, &image.Learnt{}
+		hear := func(generation uint64, state message.State) {
+			status := message.AppStatus{App: lt.App, Generation: generation, State: state, Release: deploy.Release.Short(), Healthy: 1, Replicas: 1}
+			body := message.Report{Epoch: 1, Index: generation, Machines: 3, Apps: []message.AppStatus{status}}
+			s.commit(ledger.Command{Report: &ledger.Heard[message.Report]{Cluster: "a", Body: body}})
+		}
+		if c.earlier != 0 {
+			hear(s.save(deploy), c.earlier)
+		}
+		g.config.Open = func(digest.Sum) (*release.Manifest, release.Source, error) { return artifact.Manifest, artifact, nil }
+		for i, hosts := range []map[string]string{c.hosts, nil} {
+			deploy.Spec.Hosts, deploy.RequestID = hosts, fmt.Sprint("again-", i)
+			saved, _ := g.ledger.Generation(lt.App, s.save(deploy))
+			if a, b := saved.SpecOn("a").Derived.LikeDocker, saved.SpecOn("b").Derived.LikeDocker; a != c.want || b != c.want {
+				t.Errorf("deploy %d of %s is marked: %v, %v", i, c.what, a, b)
+			}
+			hear(saved.Number, message.Running)
 		}
 	}
 }

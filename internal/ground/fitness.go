@@ -76,7 +76,7 @@ func (g *Ground) inspect(submit ledger.Submit, id digest.Sum, done func(ledger.S
 		if hasClaims {
 			submit = g.markClaims(submit, id)
 		}
-		done(g.markForeign(markAdapts(g, submit, id, chart), id, foreign), nil)
+		done(g.markForeign(markAdapts(g, markLikeDocker(g, submit), id, chart), id, foreign), nil)
 	})
 }
 

@@ -24,6 +24,9 @@ func patchFormat(reported version.Number, encrypted bool, site level.Level) vers
 // adaptsCharts reports whether a site knows spec.Derived.Adapts. Release 3.1 would run such a generation otherwise, and so repeat its hooks and Jobs.
 func adaptsCharts(site level.Level) bool { return site >= level.Fourth }
 
+// runsLikeDocker reports whether a site knows spec.Derived.LikeDocker. One that went back to release 3.1 would run such a container otherwise.
+func runsLikeDocker(site level.Level) bool { return site >= level.Fourth }
+
 // checkKeepsOwnValues refuses what a replica of release 3.1 would store without its files, devices and fingerprints.
 func checkKeepsOwnValues(fleet *ledger.Fleet, what string) *api.Error {
 	return needFourth(fleet, what, fleet.Spec.Ground.Name)

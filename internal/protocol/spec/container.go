@@ -49,11 +49,17 @@ func checkOwnVolume(a App, field string, volume Volume) error {
 	return nil
 }
 
+// HasKeysOfCompose reports whether a container has a key that came with Derived.LikeDocker, and so asks for that.
+func HasKeysOfCompose(a App) bool {
+	return a.WorkingDir != "" || len(a.Args)+len(a.Hosts)+len(a.Publish)+len(OwnVolumes(a)) > 0
+}
+
 // HostNames gives what each name in a container's /etc/hosts stands for: an IP address, or one of the Addressed apps.
 func HostNames(a App) map[string]string {
 	names := map[string]string{}
 	for _, other := range a.Addressed() {
-		if variable := ServiceVariable(other); a.Env[variable] == "" && a.Sealed[variable] == nil {
+		variable := ServiceVariable(other)
+		if a.Derived.LikeDocker && a.Env[variable] == "" && a.Sealed[variable] == nil {
 			names[other] = other
 		}
 	}

@@ -14,6 +14,9 @@ type Derived struct {
 	// Adapts is set if a Kubernetes release needs more than its image fields rewritten: the app's variables replace the chart's own,
 	// its images are served wherever they are named, and each node picks its build. It needs level 4.
 	Adapts bool `cbor:"5,keyasint,omitempty"`
+	// LikeDocker is set if a container knows the apps that it addresses by their names, and whoever runs it in root's place
+	// owns root's files. Either can break an image that worked without. It needs level 4.
+	LikeDocker bool `cbor:"6,keyasint,omitempty"`
 }
 
 // Derive gives the part of Derived that follows from one cluster's spec, and the names of any secrets that are yet to be sealed.

@@ -66,6 +66,7 @@ func (a App) Onto(old App) (App, bool) {
 	a.Uses, a.Used, a.Stamp, a.Restore = old.Uses, old.Used, old.Stamp, old.Restore
 	a.Metrics, a.Rollout.FailIf, a.Derived.Foreign = old.Metrics, old.Rollout.FailIf, old.Derived.Foreign
 	a.Derived.HasClaims, a.Derived.Adapts = old.Derived.HasClaims, a.Derived.Adapts || old.Derived.Adapts
+	a.Derived.LikeDocker = a.Derived.LikeDocker || old.Derived.LikeDocker
 	return a, true
 }
 

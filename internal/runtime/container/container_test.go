@@ -61,7 +61,7 @@ func (r *rig) image(config oci.ImageConfig) string {
 }
 
 func (r *rig) start(image string, app spec.App, script string) string {
-	app.Command, app.Derived = []string{"sh", "-c", script}, app.Derive()
+	app.Command, app.Derived.FillsEnv = []string{"sh", "-c", script}, app.Derive().FillsEnv
 	return r.Start(agent.Instance{App: "web", Spec: app, Env: app.Env}, image)
 }
 

@@ -48,18 +48,30 @@ func TestArgsFollowTheImagesEntrypoint(t *testing.T) {
 	}
 }
 
+var likeDocker = spec.Derived{LikeDocker: true}
+
+// ssh refuses a key that others can read once that is its user's own, and a needed app may bear the name of some other computer.
+func TestAContainerOfThePreviousReleaseKeepsItsOwnersAndItsNames(t *testing.T) {
+	r := newRig(t)
+	app := spec.App{Needs: spec.Needs{"needed": 0}, Command: []string{"sh", "-c", "busybox stat -c %u /srv/text; busybox grep -cw needed /etc/hosts"}}
+	r.Exit(r.Start(agent.Instance{App: "web", Spec: app, Env: map[string]string{"LODESTAR_SERVICE_NEEDED": "127.0.0.10:5432"}}, r.image(oci.ImageConfig{})))
+	if got := r.Log("web"); got != "0\n0\n" {
+		t.Errorf("the owner of root's file, and the lines that name the needed app: %q", got)
+	}
+}
+
 func TestWhoeverRunsInRootsPlaceOwnsRootsFiles(t *testing.T) {
 	r := newRig(t)
 	const script = "(echo >/srv/text && echo >/new) 2>/dev/null && echo written || echo refused"
 	plain := r.image(oci.ImageConfig{})
-	r.prints(plain, spec.App{}, script, "written")
-	r.prints(plain, spec.App{}, "cat /srv/text; echo; id -u", "whole\n65534")
-	r.prints(plain, spec.App{User: "app"}, script, "refused")
+	r.prints(plain, spec.App{Derived: likeDocker}, script, "written")
+	r.prints(plain, spec.App{Derived: likeDocker}, "cat /srv/text; echo; id -u", "whole\n65534")
+	r.prints(plain, spec.App{User: "app", Derived: likeDocker}, script, "refused")
 
 	t.Log("An image that was made for nobody keeps what it gave that user.")
 	given := it.File("mine", "")
 	given.Uid, given.Mode = nobody, 0o600
-	r.prints(it.Layout(it.Image{Layers: [][]byte{r.shell, it.Layer(given)}}).Write(t.TempDir()), spec.App{}, "echo kept >/mine && cat /mine", "kept")
+	r.prints(it.Layout(it.Image{Layers: [][]byte{r.shell, it.Layer(given)}}).Write(t.TempDir()), spec.App{Derived: likeDocker}, "echo kept >/mine && cat /mine", "kept")
 	r.checkNothingIsLeft()
 }
 
@@ -75,7 +87,7 @@ func TestANeededAppsNameFollowsItsMachineAcrossAnAgentsRestart(t *testing.T) {
 		r.Use(r.containers)
 	}
 	restart()
-	app := spec.App{Needs: spec.Needs{"db": 0}, Hosts: map[string]string{"old_db": "db", "plc": "127.9.9.9"}}
+	app := spec.App{Needs: spec.Needs{"db": 0}, Hosts: map[string]string{"old_db": "db", "plc": "127.9.9.9"}, Derived: likeDocker}
 	app.Command = []string{"sh", "-c", `while busybox sleep 0.05; do now=$(busybox grep -wE 'db|old_db|plc' /etc/hosts); [ "$now" = "$was" ] || echo $now.; was=$now; done`}
 	id := r.Start(agent.Instance{App: "web", Spec: app, Env: map[string]string{"LODESTAR_SERVICE_DB": "127.0.0.10:5432"}}, r.image(oci.ImageConfig{}))
 	r.awaitLog("127.0.0.10 db 127.0.0.10 old_db 127.9.9.9 plc.")

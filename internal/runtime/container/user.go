@@ -22,7 +22,7 @@ type user struct {
 	groups   []uint32
 	// home is empty if the image has none for it.
 	home string
-	// forRoot is set for the fallback, which runs an image that expects to be root.
+	// forRoot is set if it is the fallback, and is to own root's files in an image that expects to be root.
 	forRoot bool
 }
 
@@ -30,7 +30,7 @@ type user struct {
 // root, and only in a way that the ground can see.
 func chooseUser(root string, app spec.App, inImage string, fallback user) (user, error) {
 	name := cmp.Or(app.User, inImage)
-	fallback.forRoot = true
+	fallback.forRoot = app.Derived.LikeDocker
 	if name == "" {
 		return fallback, nil
 	}
