@@ -167,3 +167,22 @@ func TestTheExampleStackConvertsWholeWithASecretForEachShip(t *testing.T) {
 		t.Error(said)
 	}
 }
+
+func TestAClustersNameIsFilledInOrRefused(t *testing.T) {
+	t.Setenv("SHIP", "$(LODESTAR_CLUSTER)")
+	convert := func(keys string) (compose.Stack, string) {
+		return project(t, map[string]string{"compose.yaml": `{services: {a: {image: a, ` + keys + `}}, configs: {own: {file: "${SHIP}.conf"}}}`})
+	}
+	app := applied(convert(`command: [--name, "${SHIP}"], healthcheck: {test: [CMD, ask, "${SHIP}"]}`))["a"].Spec
+	if got := spec.ExpandCommand(append(app.Args, app.Health.Exec...), map[string]string{"LODESTAR_CLUSTER": "aurora"}); fmt.Sprint(got) != "[--name aurora ask aurora]" {
+		t.Error(got)
+	}
+	for _, keys := range []string{
+		`volumes: ["./sites/${SHIP}:/etc/app:ro"]`, `volumes: ["/srv/${SHIP}:/data"]`, `configs: [own]`,
+		`env_file: [{path: "${SHIP}.env", required: false}]`, `environment: {URL: "mqtt://${SHIP}:open-sesame@broker"}`,
+	} {
+		if stack, _ := convert(keys); !strings.Contains(stack.Services[0].Refusal, "cluster") {
+			t.Errorf("%s: %+v", keys, stack.Services[0])
+		}
+	}
+}

@@ -21,14 +21,13 @@ var (
 	aboutSecret   = regexp.MustCompile(`(?i)_(FILE|PATH|DIR)$`)
 	urlPassword   = regexp.MustCompile(`://[^/@\s]*:[^/@\s]+@`)
 	notInVariable = regexp.MustCompile(`\W`)
-	// A command has only Lodestar's own variables filled in.
-	ownReference = regexp.MustCompile(`\$\((PORT|LODESTAR_(APP|CLUSTER|MACHINE|GENERATION|DATA|REPLICA|INSTANCE))\)`)
-	anyReference = regexp.MustCompile(`\$\([A-Za-z_][\w.]*\)`)
+	anyReference  = regexp.MustCompile(`\$\([A-Za-z_][\w.]*\)`)
 )
 
+// escapeAll keeps a command's text. Only Lodestar's own variables are filled in there, and a project that names any but PORT means it.
 func escapeAll(command []string) (escaped []string) {
 	for _, argument := range command {
-		escaped = append(escaped, ownReference.ReplaceAllString(argument, "$$$0"))
+		escaped = append(escaped, strings.ReplaceAll(argument, "$(PORT)", "$$(PORT)"))
 	}
 	return escaped
 }
@@ -68,6 +67,9 @@ func (c *conversion) environment() error {
 		case spec.CheckVariable(name) != nil:
 			c.note(key, "not kept: %v", spec.CheckVariable(name))
 		case value != "" && (namesSecret(name) || c.holdsSecret(value, env)):
+			if spec.NamesCluster(value) {
+				return fmt.Errorf("%s: it looks secret, and no cluster's name is filled in there; give each cluster's in a file under secrets", key)
+			}
 			c.keepSecret(name, value)
 			hidden = append(hidden, name)
 		case anyReference.MatchString(value):

@@ -48,13 +48,33 @@ func (p *project) convert(name string) Service {
 	c.app, c.file.Metadata.Name, c.file.Spec.Targets = &c.file.Spec.App, appName(name), p.targets
 	c.app.Runtime, c.app.Env, c.app.Files, c.app.Hosts = spec.Container, map[string]string{}, map[string]spec.File{}, map[string]string{}
 	c.file.Spec.Secrets, c.file.Secrets = map[string]spec.SecretSource{}, spec.Secrets{}
-	steps := []func() error{c.begin, c.refuse, c.image, c.command, c.environment, c.ports, c.names, c.mounts, c.secretFiles, c.configs, c.limits, c.rights, c.finish}
+	steps := []func() error{c.checkPaths, c.begin, c.refuse, c.image, c.command, c.environment, c.ports, c.names, c.mounts, c.secretFiles, c.configs, c.limits, c.rights, c.finish}
 	for _, step := range steps {
 		if err := step(); err != nil {
 			return Service{Name: name, Refusal: err.Error()}
 		}
 	}
 	return c.result
+}
+
+// checkPaths refuses one that has each cluster's name in it, which would be taken for a path that is not there.
+func (c *conversion) checkPaths() error {
+	service := c.Services[c.result.Name]
+	var paths []string
+	for _, file := range service.EnvFiles {
+		paths = append(paths, file.Path)
+	}
+	for _, mount := range service.Volumes {
+		paths = append(paths, mount.Source)
+	}
+	for _, use := range service.Configs {
+		paths = append(paths, c.Configs[use.Source].File)
+	}
+	at := slices.IndexFunc(paths, spec.NamesCluster)
+	if at >= 0 {
+		return fmt.Errorf("%s: only a secret's path may name the cluster; make this a secret, or convert for one cluster and give the others overrides", paths[at])
+	}
+	return nil
 }
 
 // begin gives the conversion a copy of its service, with its env_files read.
