@@ -213,6 +213,7 @@ From the changelog and the manual.
 | P703 | It decodes at the lowest priority | Rule `decoder-yields` |
 | P704 | `deploy` pulls no layer that one of the app's last twelve releases has | Rule `known-layer-stays` |
 | P705 | An image has the files of its layers, whichever were known or written as differences | Rule `image-is-whole` |
+| P790 | What a container has written in a volume with no host outlasts upgrades, reverts, rollbacks, power cuts and the loss of its controllers' disks | Rules `volume-is-kept`, `volume-is-served` |
 | P706 | An overloaded replica answers `unavailable` with `Retry-After`, and saves nothing that it turns away | Rules `overload-says-when`, `overload-tells-true` |
 | P707 | Urgent submissions, rollbacks and pauses always pass it, and the commands ask again | Rules `urgent-is-admitted`, `command-asks-again` |
 | P708 | A slow disk delays only large releases | Rules `urgent-is-saved-promptly`, `urgent-passes`, `ground-answers`, `files-whole`, `converges` in `heavy` |
