@@ -72,6 +72,8 @@ func (p *pool) add(a *account) {
 	}
 	p.members = append(p.members, a)
 	p.reviewing.Within(0)
+	// What the earlier members stored of the sum includes this one's count, which is thus no longer unknown.
+	p.enter(a, loan{unheard: true})
 	stored := a.count
 	a.limit()
 	if a.pool() != nil {

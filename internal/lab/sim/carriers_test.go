@@ -151,3 +151,14 @@ func TestACarriersBudgetIsKeptThroughFaultsAndGoesToWholeReleases(t *testing.T) 
 		})
 	}
 }
+
+func TestAHubThatRestartsCountsNoByteOfACarriersBudgetTwice(t *testing.T) {
+	t.Parallel()
+	c := chain{shops: 8, hub: "hub", terms: "budget: 70MB/day", drain: "30h", faults: "{at: 30m, fault: kill, target: relay/hub, for: 10s}\n"}
+	c.ops = deployOp("10m", "till", 0.4, "ALL", "urgent") + deployOp("40m", "maps", 0.2, "ALL", "urgent")
+	for _, pair := range c.play(t).Pairs {
+		if pair.Wait() > 3600 {
+			t.Errorf("%+v waited for the next day, though all needed 48 MB of 70", pair)
+		}
+	}
+}
