@@ -45,6 +45,16 @@ A hub also sends one back to wherever a datagram that does not open came from, s
 Over a link that works both ways, one hello is sent for each change or start. A site tells the ground of three members in 1,367 bytes, once.
 A hello grows by about 450 bytes with each revocation at the site or the ground, and a longer one is repeated more seldom. Past 3.2 kB, the two that begin a deaf window pass 1% of it. Nothing prunes them yet.
 
+## The ground's benchmark
+`lab ground --sites 1000 --apps 20 --windows 12 --phases release,failover --repeats 2` ran three times for each commit, in turn, all on four cores of a machine under a load of 50. Its stand-ins change no key.
+
+| | Processor seconds, stand-ins included | An urgent rollback on the wire after a change of leader, slowest of each run |
+|---|---|---|
+| Before (75c3cf3e) | 123, 114, 148 | 333, 457, 565 ms |
+| After (b4e46744) | 125, 113, 111 | 457, 361, 853 ms |
+
+Neither difference is beyond the noise. A quiet machine was not tried, nor 40,000 sites, nor a wide fleet whose sites have all been rotated, which has 1.8 kB more of charter for each.
+
 ## What the histories found
 `history_test.go` plays up to 14 events on real rings: joins, wipes, thefts of members, replicas and the signer, revocations, rotations, restores of either end, replays of any subset of all statements, and contacts one way.
 The first 300 had 19 failures. After the fixes below, `-histories 20000 -first-history 100000` had none. It excuses what the last list says of a stolen signer and a forgetful ground.
