@@ -50,6 +50,20 @@ With 40 sites that each need 10.8 MB of 300 a day, 25 and 26 had it whole at onc
 
 In the fault run (seed 148008, 162 faults), two sites were billed 10.9 MB of 12, and no two seconds passed the rate.
 
+## On real processes, by a stranger
+
+Six sites of one computer shared 500 kB/s and 45 MB a month, and wanted over 60 MB of bulk work, with urgent releases of 200 kB among it. The ground was the hub. Its leader was killed, the next paused for 12 s, and then all three restarted. Every IP packet was captured, on a busy computer with no delay or loss. Each row is one run.
+
+| Program | Captured | Most of the rate in 1 s, and in 10 s | Deepest queue at that rate | An urgent release to all six, whose bytes need 2.4 s |
+|---|--:|--:|--:|---|
+| As it was | 27.3 MB | 1.00, 0.98 | 0.09 s | 5 to 12 s |
+| As it was, with more urgent work at the end | 25.5 MB | 1.04, 0.98 | 0.06 s | 5 and 8 s. **After the restart, none came** |
+| Mended, with the same | 38.9 MB, counted as 41.7 | 1.03, 0.98 | 0.07 s | 5 to 13 s, until the budget was lent |
+
+The budget was never passed. The rate holds over a queue of a tenth of a second: a single second may have 4% more, and a tenth 65% more.
+
+**A restarted hub counted the budget twice.** Each bearer stores the carrier's sum. The first that was loaded made the others' bytes unknown, and loading their counts did not lower that, since a new account did not count as unheard. With 27.6 MB used of 45, the hub lent nothing for the rest of the month, not even for urgent work. The tests only asked that the budget is kept, and that work which had begun ends. `TestAHubThatRestartsCountsNoByteOfACarriersBudgetTwice` deploys after the restart.
+
 ## Left out
 
 - A contact names no carrier in the plan. Its site does, in the fleet file, where one check sees the hub and all its sites.

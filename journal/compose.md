@@ -49,3 +49,34 @@ That is 94%, with every profile on. Converted means that the app file is valid, 
 
 The last two are medians of a lab's nodes after 40 s, in one run.
 Most of it is the JSON schema package, which compiles its own drafts in 5.6 ms at each start. Go cannot defer that. A shim takes over before it.
+
+## Tried by a stranger
+
+Someone who wrote none of this followed the manual with Mosquitto, Redis, PostgreSQL and nginx, in images of 12 to 77 MB from Debian's packages. The fleet had 60 ships, each with its own password. Eight ran as real processes on three shared cores, every computer in its own network namespace. One of those had three controllers and two machines. The other 52 stayed dark. With the fixes below, 16 ships were installed, upgraded and rolled back again, and lost none of 1,730 writes. A client wrote to each PostgreSQL, by its published port, and to each Redis, and looked for every confirmed write in each answer.
+
+| Tried | Result |
+|---|---|
+| `convert` and one `apply`; an upgrade in waves with a probation; `rollback --change` | Held, with no wrapper |
+| Killed agents, power cuts, one and then all controllers wiped, a cancelled deploy, a ground restored from before the upgrade | 8,595 confirmed writes, and none lost. A power cut here kills processes, and drops no unsynced write |
+| A needed app's machine is drained | Its user found it by name on the other machine |
+| Seven ships' passwords on each of their brokers; all 60 sought on three ships' disks, in the logs and in the backup | Each ship had only its own |
+| A signed hotfix with each ship's secret and file, and a rollback to it | Held. `--hotfix running` is refused, with the way out |
+| 73 respellings of a Compose file, `.env` and an `env_file` | Byte order marks and CRLF are read, and tabs refused by line. A no-break space in a command, and lone carriage returns in `.env`, stay in the value, since Compose's library reads them so |
+| An upgrade from 3.1 and back, with containers running | They ran on, and kept their data. **At their next start, two things broke** |
+
+**An upgrade changed containers that worked.** An image had an ssh key of root's with mode 644, the plain way to let `nobody` read it. Once that was `nobody`'s own, ssh refused it. And a name that the machine knew, `gateway`, now led to the needed app of that name. Both came with a power cut after the upgrade, so no rollout could revert them.
+
+| Option | Why not, or why |
+|---|---|
+| A key that asks for it | Stock nginx would fail by default |
+| Give `nobody` only the directories | It takes a walk and a copy of each at every start, and an entrypoint could still not append to a file |
+| Names only where the machine knows none | It would depend on whether DNS answers just then |
+| **The ground marks the generation** (`Derived.LikeDocker`) | Chosen. No upgrade changes a generation, and an app that runs unmarked stays so until its file has a new key |
+
+A new app at level 4 with such a key must still say `user: nobody`.
+
+**`${SHIP}` worked only in a secret's path and in a plain variable.** A command got the reference as text, `./sites/${SHIP}` became an empty volume, an optional `env_file` was dropped, and a URL with a password became one secret for all. A command now has the name filled in, and the rest are refused.
+
+Two things are as the manual says, and may surprise. A first install with a wrong health check holds its own correction back until its deadline, unless you `remove` it. And a service that is added to `discover` has no name in a container until that restarts.
+
+The fault run's profile `volumes` now checks a volume's data, through a published port. Its first draft also wiped the machine that had the only copy, which the rule rightly noticed. Names have no rule there, since its machines share one address.
