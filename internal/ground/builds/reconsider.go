@@ -15,6 +15,8 @@ const (
 	leastReviewGap, reviews = 3 * time.Second, 16
 	// A build begins again only if that saves this share of all that it has yet to cost, since prices are rough.
 	worthRestarting = 0.3
+	// A busy computer makes a build up to mostSlowness times as long. Any more is put down to its effort's price.
+	mostSlowness = 8
 )
 
 func (q *Queue[W]) reviewGap(takes time.Duration) time.Duration {
@@ -31,7 +33,7 @@ func (q *Queue[W]) reconsider(a *attempt[W]) {
 	// One that is overdue is taken to need half as long again, and so would any other on that computer.
 	rest := a.chosen
 	rest.Make = max(a.takes-spent, spent/2)
-	slowness := max(float64(spent+rest.Make)/float64(max(a.takes, 1)), 1)
+	slowness := min(max(float64(spent+rest.Make)/float64(max(a.takes, 1)), 1), mostSlowness)
 	quicker := slices.DeleteFunc(q.choices(b.Task, true), func(c choice) bool { return c.order.Effort <= a.order.Effort })
 	if len(quicker) == 0 || rest.Make < loop.Wall(q.Loop, leastReviewGap) {
 		return

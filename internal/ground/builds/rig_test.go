@@ -39,6 +39,8 @@ type ground struct {
 	slow, wrong map[string]bool
 	likeness    depot.Likeness
 	likenings   int
+	// truly has what a release's bytes are, where its order says otherwise.
+	truly map[digest.Sum]depot.Work
 	// freeAt, unless it is nil, has each computer do one thing at a time, and half of a build's time go to its check.
 	freeAt map[string]time.Duration
 }
@@ -204,7 +206,7 @@ func (r *replica) Build(order depot.Order, done func(depot.Built, error)) depot.
 	if order.Builder != "" {
 		on, failure = order.Builder, depot.ErrBuilder
 	}
-	takes := r.Estimate(order, r.work[order.Target]).Make
+	takes := r.Estimate(order, cmp.Or(r.g.truly[order.Target], r.work[order.Target])).Make
 	if r.g.slow[on] {
 		takes *= 1000
 	}

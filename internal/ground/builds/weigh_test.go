@@ -85,6 +85,15 @@ func TestALongBuildBeginsAgainOnceItsLinkProvesFast(t *testing.T) {
 	}
 }
 
+func TestABuildWhoseBytesWereTakenForRandomBeginsAgain(t *testing.T) {
+	g, order := newGround(t, 0, 12*time.Hour, 12e6), depot.Order{Target: digest.Sum{1}}
+	g.truly = map[digest.Sum]depot.Work{order.Target: {Changed: 28e6, Guess: 6e6}}
+	g.order(0, "app", order, depot.Work{Changed: 28e6, Guess: 28e6}, message.Routine)
+	if g.finish(t, 1); g.ran[0].Effort > depot.Quick || !g.ran[0].cancelled || g.Now() > time.Minute {
+		t.Errorf("by %v it ran %+v", g.Now(), g.ran)
+	}
+}
+
 func TestAPromotedBuildBeginsAgainOnlyIfItWouldRunSooner(t *testing.T) {
 	for name, c := range map[string]struct {
 		rate, ahead int64
