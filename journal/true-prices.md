@@ -35,7 +35,7 @@ A bearer with a price or a budget never counts as faster than the guess. At its 
 
 ## Beginning again
 
-A running build is weighed 16 times, at least 3 s apart, and at once when it is promoted. One that is overdue is taken to need half as long again, and its rivals are slowed alike, so a busy computer restarts nothing. It begins again only if that saves 30% of all that is left, and only at a quicker effort, so it does so four times at most.
+A running build is weighed 16 times, at least 3 s apart, and at once when it is promoted. One that is overdue is taken to need half as long again, and its rivals are slowed alike, so a busy computer restarts nothing. But they are slowed by eight times at most: [bytes that were taken for random](testers.md#large-releases-patches-in-parts-and-wide-rollouts) have one price at every effort, so no rival ever won. It begins again only if that saves 30% of all that is left, and only at a quicker effort, so it does so four times at most.
 
 The first version took its booking back and booked again at each look. If another build had booked behind it, its bytes were added each time. It now weighs with a copy of the bookings.
 
