@@ -52,7 +52,7 @@ Most of it is the JSON schema package, which compiles its own drafts in 5.6 ms a
 
 ## Tried by a stranger
 
-Someone who wrote none of this followed the manual with Mosquitto, Redis, PostgreSQL and nginx, in images of 12 to 77 MB from Debian's packages. The fleet had 60 ships, each with its own password. Eight ran as real processes on three shared cores, every computer in its own network namespace. One of those had three controllers and two machines. The other 52 stayed dark. With the fixes below, 16 ships were installed, upgraded and rolled back again, and lost none of 1,730 writes. A client wrote to each PostgreSQL, by its published port, and to each Redis, and looked for every confirmed write in each answer.
+Someone who wrote none of this followed the manual with Mosquitto, Redis, PostgreSQL and nginx, in images of 12 to 77 MB from Debian's packages. The fleet had 60 ships, each with its own password. Eight ran as real processes on three shared cores, every computer in its own network namespace. One of those had three controllers and two machines. The other 52 stayed dark. With the fixes below, all 60 then ran for real, with 240 containers, and were upgraded in waves and rolled back with no fault. The client wrote to 16 of them, and lost none of 5,993 writes. Each of 59 brokers took its own password, and refused its neighbour's. A client wrote to each PostgreSQL, by its published port, and to each Redis, and looked for every confirmed write in each answer.
 
 | Tried | Result |
 |---|---|
