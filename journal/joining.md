@@ -36,7 +36,7 @@ Three replicas, the client and a site shared three cores of a machine under a lo
 | `fleet apply` of the 10,000 | 2.0 s | 3.1 s |
 | `ticket -l` for all of them | 11.8 s | 11.3 s |
 
-So the goal of 2 s was met in one run of three, and missed by 0.01 s and 0.3 s in the others. A ticket needs two signatures and one sync on two replicas, a few milliseconds.
+So the goal of 2 s was met in one run of three, and missed by 0.03 s and 0.3 s in the others. A ticket needs two signatures and one sync on two replicas, a few milliseconds.
 A node that joins costs the ground one record. **A new site still costs work that grows with the fleet:** the file is read and sent whole, and the charter is one record, which both steps rewrite.
 Even a further ticket indexes the whole charter to cut one share. A record for each site in the fleet too would end all of that. The ground lists a new member 5 s after it starts.
 
@@ -77,4 +77,4 @@ The price is that little could be deleted. `keyVersion`, `lanKeyVersion`, `--rev
 There is no default for what is renewed. A thief's ticket reaches the ledger with no token, through the site that it joins, so renewing all would trust it. Renewing nothing would cut sites off.
 
 ## Under faults
-`test/faults/run keys`, seed 373188, 200 s: 775 operations, 164 faults, 16 rotations of the ground, a relay and two clusters, 12 revocations, and 4 thefts whose disk then ran at its site's address. Every promise held.
+`test/faults/run keys`, seed 373188, 200 s: 775 operations, 164 faults, 16 rotations of the ground, a relay and two clusters, 12 revocations, and 4 thefts whose disk then ran at its site's address. Every promise held. After the fixes from the review, so did they with seed 739712: 678 operations, 163 faults, 17 rotations and 4 thefts.
