@@ -31,7 +31,7 @@ Each row has the last figure, and links to its method. A goal that is not here w
 | Mean lateness with all three changes: 0.3, 0.55, 0.38 and 0.45 | [0.32, 0.48, 0.48 and 0.59](../docs/figures.md#with-builds-sent-ahead-and-time-granted) on `day-small`, `ack-loss`, `storm` and `rush`; seeds 83001 to 83040, at f332622d. With none, `storm` is 1.07 on those, and [1.01 on 192 others](storm-is-no-later.md), where 1.05 is allowed | The misses with all three are not traced. `eclipse` and `deep-ops` were not played |
 | Urgent p99 with them: a tenth, or 0.6 on `rush` | 0.05 on `day-small` and `storm`; 0.38 on `ack-loss`; 0.82 on `rush` | |
 | Lateness with grants, 0.6 on `rush` | [0.89](asking-for-time.md#what-it-gains) | Mostly relays' lost disks, by the windows that were read |
-| 40,000 sites of 25 apps | [20,000 of 20, and 40,000 of three](twenty-thousand-sites.md#where-it-stands). Urgent work waits 2 to 36 s, where the aims are 0.5 to 5 | The leader's one loop, on which a release to all is one decision |
+| 40,000 sites of 25 apps | [They hold](forty-thousand-sites.md#where-it-stands), with every row right. A release to all is saved in 8 s and shown in 62, where the aims are 4 and 45. A restart takes 39 s, and a replica up to 18.6 GB. Urgent work meets its aims in most samples, and waited 40 s at worst | The leader's one loop, and a replica that leads before it has read every site |
 
 ## 3.0
 

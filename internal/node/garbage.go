@@ -13,7 +13,7 @@ import (
 const (
 	// These are about what a leader holds for each: a pair's records and demand, and a site's contacts, notices and bookings.
 	garbageAPair, garbageACluster = 3 << 10, 256 << 10
-	// mostGarbage keeps the largest fleet within 16 GB. Its collections then take about a core during a release to all.
+	// mostGarbage keeps the largest fleet near 16 GB. Its collections then take about a core during a release to all.
 	mostGarbage = 4 << 30
 	// garbageAtLoad is allowed until the ledger's size is known.
 	garbageAtLoad = 1 << 30
