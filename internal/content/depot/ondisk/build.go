@@ -45,7 +45,7 @@ func (g *Ground) Build(order depot.Order, done func(depot.Built, error)) depot.J
 			return err
 		})
 		if err == nil {
-			g.config.Loop.Log().Info("built a patch", "release", built.Target, "bases", built.Bases, "effort", order.Effort, "builder", order.Builder, "checker", order.Checker, "bytes", built.Size, "parts", len(built.Carried()), "took", since(began))
+			g.config.Loop.Log().Info("built a patch", "release", built.Target, "bases", built.Bases, "effort", order.Effort, "builder", order.Builder, "checker", order.Checker, "bytes", built.Size, "took", since(began), "parts", len(built.Carried()))
 		}
 	}, func() { done(built, err) })
 	return building{turn, cancel}
