@@ -17,7 +17,7 @@ Each row has the last figure, and links to its method. A goal that is not here w
 | No decision matches English | The ground still reads a note's words in three places, and so does part of the lab | Not built yet |
 | Each new feature has its draws, and its rule in the fault run | Known layers have no draws. The logbook's budget, the new patch formats and wide rollouts have no rule of their own there | Not built yet |
 | A delivery within twice the hardware's limit | [Seven to ten times](where-the-time-goes.md#what-stands-in-the-way-of-twice-the-limit) | The stages do not overlap, and a machine lays files out only once it has them all |
-| Installs and upgrades at 0.35 and 0.45 of 3.1's time, with no more bytes | [0.51 and 0.92](real-sizes-timed.md). Spark's install sends 6% more, its upgrade takes twice as long, and a small edit 1.2 times | Saving, and sending only a whole patch |
+| Installs and upgrades at 0.35 and 0.45 of 3.1's time, with no more bytes | [0.42 and 0.64](real-sizes-timed.md). Spark's install sends 4.8% more, and a small edit takes 1.2 times as long | The work of saving, making and applying, and a machine's copy of the whole tree |
 | Every fresh seed passes, or has a traced cause | [A few in a thousand fail](checks-of-4.0.md), mostly for a case that the checker lacks | |
 | The same peak memory for 1 GB and 8 GB | [17 to 67% more](very-large-releases.md) | |
 | A flat cost for each machine of a rollout, to 5,000 | [1.1, 1.6 and 3.6 ms](wide-rollouts.md) at 200, 1,600 and 5,000 | A whole step each minute, and each report |

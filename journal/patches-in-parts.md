@@ -1,6 +1,6 @@
 # Sending a patch in parts
 
-**The problem.** A patch's id and key covered all its bytes, so nothing left until all was made, checked and stored. [That was a fifth to a third](real-sizes-timed.md) of a delivery on one computer, and [all of twice the limit](where-the-time-goes.md) for an upgrade on many.
+**The problem.** A patch's id and key covered all its bytes, so nothing left until all was made, checked and stored. [That was an eighth to a third](real-sizes-timed.md#the-run-before-patches-went-in-parts) of a delivery on one computer, and [all of twice the limit](where-the-time-goes.md) for an upgrade on many.
 
 ## The options
 
@@ -69,7 +69,7 @@ Alone, this was not timed. With the rest, the agent's core-seconds for the edit 
 | weights install | 10.9, 8.0, 10.2 | 9.7, 9.5, 10.2 | 0.95 | 3.3 | 7.5 |
 | weights upgrade | -, 12.4, 10.8 | 11.1, 8.1, 9.9 | 0.85 | 2.1 | 7.9 |
 
-Only `java upgrade` and `go install` lie wholly below the old range. In the geometric mean, these four installs take 0.88 of the time, and the upgrades 0.77. Against the [earlier table](real-sizes-timed.md#results), that would be about 0.45 and 0.7 of 3.1's. **The aims of 0.35 and 0.45 are missed.** No row sends more than before, and `java install` sends 1.4% less, for the jars.
+Only `java upgrade` and `go install` lie wholly below the old range. In the geometric mean, these four installs take 0.88 of the time, and the upgrades 0.77. [Timed against 3.1](real-sizes-timed.md#results), **the aims of 0.35 and 0.45 are missed.** No row sends more than before, and `java install` sends 1.4% less, for the jars.
 
 | Median seconds, before and after | Save | Make and check | Send | Apply | Agent |
 |---|--:|--:|--:|--:|--:|

@@ -1,18 +1,18 @@
 # Real sizes, timed against release 3.1
 
-**The question.** How much sooner does 3d24bb76 deliver real software than 2b1b8942, release 3.1, and what sets each wait now?
+**The question.** How much sooner does 12087145 deliver real software than 2b1b8942, release 3.1, and what sets each wait now?
 
-**The answer.** Installs take 0.51 of the time and upgrades 0.92, where the targets were 0.35 and 0.45. Of the targets measured here, only the edit of an image's large layer is met, and barely. Two rows are slower, and one sends 6.4% more bytes.
+**The answer.** Installs take 0.42 of the time and upgrades 0.64, where the targets were 0.35 and 0.45. Both are missed. The two targets for changes to an image are met, and no row sends over 5% more bytes. One row, the edit of three files, is slower than in 3.1.
 
 ## Method
 
-`fullsize env image java go weights` gives each workload a fresh fleet of real processes: three ground replicas, a relay, three controllers and one machine, on links that are always open at 1 Gbit/s. A time runs from `deploy` until the release is shown running with the right hash of a changed file, less the second of `minHealthy`. The workloads ran one at a time, since all nodes share a disk.
+`fullsize env java go weights image` gives each workload a fresh fleet of real processes: three ground replicas, a relay, three controllers and one machine, on links that are always open at 1 Gbit/s. A time runs from `deploy` until the release is shown running with the right hash of a changed file, less the second of `minHealthy`. The workloads ran one at a time, since all nodes share a disk.
 
-- **The machine** ran nothing else. Everything was held to eight cores of an AMD EPYC (`taskset -c 0-7`). SHA-256 ran at 1.6 GB/s on one core, and synced writes at 2.1 to 2.4 GB/s.
-- **The commits** were built with `CGO_ENABLED=0` and ran alternately, the old one first, three times each, with `BENCH_PEERS=none` and no warm-up.
-- **The new commit has only two timed runs of `java`, `go` and `weights`.** The time allowed for the whole measurement ended in its third run, while the patch of `java quick` was being made. No deploy failed. The median of two runs is their mean.
-- **The peers** (rsync, zstd and a registry) ran once, on the same cores, in an earlier run of the new commit that also fetched the packages. That run's times are in the last column, and in no ratio. The peers sync nothing, keep one copy, and have their link's time computed.
-- **Not measured here:** `best`, `burst` and installs at 100 Mbit/s.
+- **The machine** ran nothing else. Everything was held to eight cores of an AMD EPYC (`taskset -c 0-7`). SHA-256 ran at 1.5 to 1.6 GB/s on one core, and synced writes at 1.9 to 2.6 GB/s.
+- **The commits** were built with `CGO_ENABLED=0` and ran alternately, the old one first, three times each, with `BENCH_PEERS=none` and no warm-up. No deploy failed.
+- **The host withheld processors** for 27 to 35 s in the old commit's second and third runs, and for 28 s in the new one's third. In the other three it withheld under half a second.
+- **The peers** (rsync, zstd and a registry) ran once, on the same cores, before the timed runs. They sync nothing, keep one copy, and have their link's time computed.
+- **Not measured here:** `best`, `burst`, the bytes at `quick`, and installs at 100 Mbit/s.
 
 | Workload | Size | What changes |
 |---|--:|---|
@@ -23,6 +23,77 @@
 | `weights` | 501 MB | A float32 RoBERTa. Its fine-tune is synthetic: the low 16 bits of each number are drawn anew |
 
 ## Results
+
+Times are seconds, in the order of the runs, and ratios are of medians. Each commit sent the same bytes in all its runs.
+
+| Step | Old | New | New over old | Bytes | Quickest peer | New over peer |
+|---|--:|--:|--:|--:|--:|--:|
+| env install | 22.9, 17.7, 19.2 | 16.0, 12.8, 17.1 | 0.83 | 302,782,862 | 4.84, zstd | 3.31 |
+| env edit | 2.9, 2.3, 2.3 | 2.5, 3.6, 2.7 | 1.17 | 114 | 3.22, rsync | 0.84 |
+| env upgrade | 18.6, 13.4, 13.7 | 12.0, 11.2, 16.2 | 0.88 | 64,183,586 | 11.14, rsync | 1.08 |
+| image install | 29.0, 28.8, 29.1 | 17.0, 14.9, 16.8 | 0.58 | 304,701,802 | 10.00, registry | 1.68 |
+| image top | 12.2, 12.9, 11.9 | 1.4, 1.4, 1.4 | 0.11 | 479 | 0.14, registry | 10.00 |
+| image edit | 18.8, 18.7, 18.7 | 5.4, 6.0, 6.1 | 0.32 | 626 | 10.65, registry | 0.56 |
+| java install | 52.2, 62.0, 70.5 | 8.5, 9.4, 8.8 | 0.14 | 442,318,334 (was 421,876,278) | 3.57, zstd | 2.46 |
+| java upgrade | 1.6, 1.8, 1.6 | 1.1, 1.2, 1.3 | 0.75 | 4,693,030 | 1.18, rsync | 1.02 |
+| go install | 5.6, 6.0, 6.0 | 3.0, 3.2, 3.1 | 0.52 | 94,347,641 | 0.86, zstd | 3.60 |
+| go upgrade | 5.1, 6.4, 5.0 | 3.3, 3.5, 3.9 | 0.69 | 59,676,997 | 3.02, zstd | 1.16 |
+| weights install | 22.3, 29.3, 22.3 | 7.6, 7.9, 8.6 | 0.35 | 414,949,965 (was 414,126,576) | 3.69, rsync and zstd | 2.14 |
+| weights upgrade | 25.5, 31.5, 24.5 | 9.3, 9.4, 10.8 | 0.37 | 263,810,231 (was 273,360,745) | 8.66, zstd | 1.09 |
+
+| | Over 2b1b8942 | Target | Over the quickest peer | Target |
+|---|--:|--:|--:|--:|
+| Five installs, geometric mean | 0.42 | 0.35, missed | 2.54 (2b1b8942: 6.10) | 2, missed |
+| Four upgrades, geometric mean | 0.64 | 0.45, missed | 1.08 (2b1b8942: 1.70) | 0.8, missed |
+| An image's top layer | 0.115 | 0.12, met within the rounding | | |
+| Three files of its large layer | 0.32 | 0.4, met | | |
+
+With each row's worst new run in place of its median, installs take 0.44 of the old time, and upgrades 0.75.
+
+An attempt just before this one, on another such machine and with 6c00d72b, lacked `busybox` and so timed only `env`. Old against new, its installs took 30.9, 22.3, 21.0 against 15.9, 23.4, 14.1. Its edits took 2.5, 2.6, 2.5 against 4.0, 3.5, 2.9, and its upgrades 20.7, 15.6, 14.1 against 14.8, 15.1, 10.0.
+
+## What got worse, or no better
+
+- **`env edit` takes 1.17 times as long,** and took 1.4 times in that other attempt. The agent needs 1.2 to 1.6 s, against 0.9 to 1.1, since it [writes the whole tree](patches-in-parts.md#what-stands-in-the-way) where 3.1 linked it.
+- **The worst `env upgrade`, 16.2 s, is slower than the old median.**
+- **`java install` sends 4.8% more bytes,** at `raw` where 2b1b8942 chose `quick`.
+
+### What opening a twenty-fifth of the jars costs
+That keeps `java install` within 5% of the old bytes. After each new run, the same commit ran `java` once more with no jar opened at `raw`.
+
+| | Bytes over 2b1b8942 | Seconds | Making and checking | The ground's core-seconds |
+|---|--:|--:|--:|--:|
+| As it is | 4.8% | 8.5, 9.4, 8.8 | 4.4, 5.2, 5.2 | 25.7, 30.1, 28.5 |
+| No jar opened | 6.4% | 7.1, 6.9, 11.1 | 3.2, 2.8, 5.5 | 19.6, 18.8, 26.7 |
+
+So it still costs time: 1.24 times in the median, though the ranges overlap. The 6.4 MB that it saves are 0.05 s of this link.
+
+## Which stage sets each wait
+
+Seconds in the new commit's runs, least to most, with the longest stage in bold. Each stage counts from the end of the one before. Since patches [go in parts](patches-in-parts.md), most sending and applying is hidden under making, and slows that on the shared cores. Reporting took 0.1 to 0.3 s.
+
+| Step | Effort | Save | Make and check | Send | Apply | Agent |
+|---|---|--:|--:|--:|--:|--:|
+| env install | raw | 4.2-4.4 | **6.0-6.4** | 0.0-0.6 | 0.3-5.1 | 1.3-1.7 |
+| env edit | raw | 1.1-1.4 | 0.1 | 0.0-0.1 | 0.0-0.3 | **1.2-1.6** |
+| env upgrade | raw | **3.4-5.5** | **3.7-5.0** | 0.0 | 2.0-3.9 | 1.8-2.5 |
+| image install | raw | **5.9-6.6** | 4.1-4.9 | 0.0 | 1.0-1.8 | 3.5-4.1 |
+| image top | raw | 0.5 | 0.0 | 0.0 | 0.0 | **0.7** |
+| image edit | raw | **3.1-3.4** | 0.0 | 0.0 | 0.0 | 2.1-2.5 |
+| java install | raw | 1.5-1.8 | **4.4-5.2** | 1.4-1.6 | 0.4-0.7 | 0.2-0.3 |
+| java upgrade | raw | **0.4-0.5** | 0.1-0.2 | 0.1 | 0.1 | 0.3-0.4 |
+| go install | raw | **1.0-1.1** | 0.7-1.0 | 0.0-0.5 | 0.2-0.8 | 0.3-0.4 |
+| go upgrade | raw | **1.0-1.2** | **1.0-1.2** | 0.0 | 0.8-1.1 | 0.3-0.4 |
+| weights install | raw | 1.6-1.8 | **4.0-4.5** | 0.2-0.4 | 1.3-1.7 | 0.4-0.5 |
+| weights upgrade | rough | 1.7-2.0 | **4.4-5.7** | 0.0-1.7 | 1.0-2.3 | 0.5-0.7 |
+
+The link sets no row's wait. [The fleet's work on its eight cores](patches-in-parts.md#what-stands-in-the-way) does.
+
+## The run before patches went in parts
+
+This was 3d24bb76, by the same method, on another day. It had only two timed runs of `java`, `go` and `weights`, since the time for the measurement ran out. The last column is from the run in which the peers were timed.
+
+### Its results
 
 Times are seconds, in the order of the runs, and ratios are of medians. Each commit sent the same bytes in all its timed runs.
 
@@ -54,14 +125,14 @@ Times were printed to a tenth of a second, so the ratio of `image top` to the re
 
 With each row's worst new run in place of its median, installs take 0.56 of the old time, and upgrades 0.98.
 
-## What got worse, or no better
+### What got worse, or no better
 
 - **`java upgrade` takes twice as long,** 2.9 and 4.0 s against 1.5 to 1.8. Sending its 4.7 MB took 1.5 and 2.7 s, against 0.2 to 0.4. The link needs 0.04 s for them. These runs do not show the cause.
 - **`env edit` takes 1.21 times as long,** though the ranges overlap. The agent took 1.3 to 1.5 s, against 0.9 to 1.0. The run with the peers took 4.8 s in all.
 - **`java install` sends 6.4% more bytes,** past the limit of 5%. It goes at the effort `raw`, where 2b1b8942 chose `quick` and spent 31 to 40 s on making and checking it. No other row grew by over 0.2%.
 - **`env upgrade` and `go install` lie within the old range,** and `go upgrade` is 0.2 s below it. The worst `env install`, 18.4 s, is slower than the old median.
 
-## Which stage sets each wait
+### Which stage sets each wait
 
 Seconds in the new commit's timed runs, least to most, with the longest stage in bold. Each stage counts from the end of the one before, so work that overlaps an earlier stage is hidden. `send` lasts from the checked patch until applying starts, with any waiting. Reporting took 0.1 s in every run.
 
