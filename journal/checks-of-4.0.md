@@ -86,3 +86,50 @@ The last three fixes, of undone commits, came after the fault run and the cases,
 | 92200257 | An outbox's newest crate is on no computer. **The product's, and open:** as in seed 610034, the second computer was frozen, the crate was taken once it was home, and the first disk was then damaged. The ground has the file |
 
 Each excuse has a planted log that it covers, and one just beyond it (`usage/excuses_test.go`).
+
+## After tickets, carriers, Compose and patches in parts
+
+Someone who wrote none of the code ran these on 1510a38b, one after the other, on 32 cores that other tests shared. Each was run once, and no test, limit or seed was changed.
+
+### The fault run
+`test/faults/run --jobs 12`, with the fresh seed 571908, took 15 minutes at a load of 29 to 88 until its last two minutes. All 41 profiles ended, with 27,385 operations and 4,220 faults. 130 promises held, **2 broke,** 35 are left to tests, and two steps of the run fell short. **It is not clean.** `released` broke nothing: all five moves of a loaded fleet of 3.1 left no node behind. `keys`, `carriers`, `volumes` and `parts` broke nothing either.
+
+| Profile | What happened | Who is wrong |
+|---|---|---|
+| `shipping` | P128, `probation-holds-the-wave`, for one generation | **The product, as in 3.1.** It is open |
+| `calm` | P24, `hook-first`, 98 times | The rule. It is not changed |
+| `builders` | No node felt `flip` | The run. Its one flip struck a builder three seconds after that had been emptied, and changed no file |
+| `sharing` | `replica-checks-urgent` was never put to the test | The run. The replicas made all 15 urgent patches themselves |
+
+**A release that exits every four minutes passed a probation of ten,** and opened the next wave, whose cluster then reverted it. Its second exit came while the canary's agent was dead. By the code, `adopt` follows such an instance as unhealthy, so `trackRelapses` counts no relapse, and the judge hears of no flapping. A power cut had also come within 20 ms of the first exit, so the case was tried alone: two sites, and one kill of the canary's agent, for 50 s of fleet time, across the second exit. The wave opened on this build and on 3.1. With no kill, both reverted.
+
+**No hook was skipped.** All 98 starts are of the outfitter's deploys, which have none. The client that answers a halt with `--abandon` gave that app three releases with a hook, and the rule takes an app that has run one hook to have one always.
+
+Builders made only 1 of 170 patches in `builders`, and 3 of 39 in `sharing`. So P209 and P700 were hardly tried. Why the replicas kept the work is not traced.
+
+**The plants:** 151 of 152 rules caught theirs. That of `replica-checks-urgent` had no record to doctor.
+
+### Fresh seeds
+1,246 of the 2,000 that were planned were played before the time ran out, and **none failed.** They were all 1,000 from 94500000, and 246 from 94501000, with 67,205 faults. That took four minutes with `--jobs 24`, at a load of 18 to 44.
+
+### Two further runs
+These were on 5ae0b373, side by side on three cores, with the machine at a load of 26 to 273. Each used a copy of one profile, and the same judge.
+
+**Kills in the middle of a change of keys.** The faults of `keys` come at random times, and are not aimed at a change. Here each of 32 rotations and 21 revocations was met by a kill, 0.02 to 0.8 s after its command began. That struck the ground's leader, all its replicas, the site's leader, all its controllers, or the relay. Seed 925129 had 1,016 operations and six thefts, and all 41 promises that it tried held.
+
+**A plan that repeats.** `replans` was given passes that repeat every hour, for nearly four periods. With seed 578774, 1,077 operations and 199 faults, all 24 changes of the plan reached every site. 42 promises held, and **P3 broke once,** for another cause. After a blackout an agent ordered eight starts, and each took 0.9 s to fork, where the median was 0.026 s. A newer generation's hook, which it ordered 0.6 s after them, began 0.27 s before the older instance. The decisions were in order, but nothing makes a hook wait for an earlier fork, nor did it in 3.1's code. What held the forks up is not known.
+
+### What the manual promises, and no rule judges
+Joining and keys (P610, P611), a carrier's rate and budget (P259), own values (P55), volumes (P790) and parts (P758) have rules. These have no row in [the promises](promises.md):
+
+| Feature | Not judged under faults |
+|---|---|
+| Keys | Spares and their numbers, crews' tickets, pending keys, replacing a signer, a stolen relay or replica, revocations after a restore, and the refusal of a build that was signed earlier |
+| Carriers | Urgent work first across sites, that no site starves, that a small budget brings whole releases, and the forecasts |
+| Own values | That nothing is saved if one cluster lacks a value, that a cluster is *sent* only its own, values by label, each cluster's artifact, and signatures |
+| Compose | All of `convert`, apps' names, `hosts` and `args`. A volume on a machine that loses its disk. The seeds draw these keys, but run no container |
+| Parts | That a new leader sends only what is lacking |
+| Plans that repeat | Everything. No profile and no seed draws one |
+| The logbook | The budget for samples, and `--detail` |
+
+Many have Go tests. One rule is also wider than the manual: for the outfitter's app, `history-true` would miss a wrong `replaced` after a probation has passed.
