@@ -64,3 +64,21 @@ func TestAnAgentThatRestartsRemembersItsCanarysRelapses(t *testing.T) {
 	equal(t, "flapping and tickets soon after a relapse", restartAfter(5*time.Minute), "true 0")
 	equal(t, "flapping and tickets once it has lasted", restartAfter(time.Hour), "false 1")
 }
+
+func TestAnExitCountsAsARelapseThoughItsAgentWasRestarting(t *testing.T) {
+	t.Parallel()
+	for _, exitsAfter := range []time.Duration{time.Millisecond, 100 * time.Millisecond, time.Second, time.Minute} {
+		s := newSite(t, 1, 3)
+		s.install(asCanary(stateless(1, 1)))
+		s.Run(10 * time.Minute)
+		s.crashInstance(s.instances(web)[0])
+		s.Run(10 * time.Minute)
+		instance := s.instances(web)[0]
+		host := s.machines[instance.machine]
+		host.Kill()
+		s.After(2*time.Second, func() { host.Host.Start() })
+		s.After(2*time.Second+exitsAfter, func() { s.crashInstance(instance) })
+		s.Run(8 * time.Minute)
+		equal(t, fmt.Sprint("flapping and tickets with an exit at ", exitsAfter), fmt.Sprint(s.status().Flapping, len(s.success.Tickets)), "true 0")
+	}
+}

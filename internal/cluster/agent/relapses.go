@@ -41,12 +41,16 @@ func (s *slot) trackRelapses(event Event) {
 		s.awaitSteadiness()
 	case !event.Healthy:
 		stop(&r.steady)
-		if phase != order.Proven || event.Refused {
+		// An earlier agent's instance is not proven to this one, and may have ended meanwhile.
+		unseen := s.instance.adopted && s.trial.proved && event.Exited && !event.Lost && !s.instance.stopping && (phase == order.Healthy || s.instance.unchecked)
+		if phase != order.Proven && !unseen || event.Refused {
 			return
 		}
 		s.edited = true
 		r.Count++
-		if r.flapping() {
+		if r.flapping() && s.instance.adopted { // nobody knows how long it had been healthy
+			r.Longest = steadyAfter
+		} else if r.flapping() {
 			r.Longest = max(r.Longest, s.agent.loop.Elapsed()-r.healthySince)
 		}
 	}

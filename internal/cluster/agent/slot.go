@@ -145,6 +145,8 @@ type instance struct {
 	unpruned, overwritten, unrestarted string
 	// inherited is set if it started before the generation that is being judged.
 	inherited bool
+	// adopted is set if an earlier agent started it.
+	adopted bool
 }
 
 // changed schedules a step, and the telling of its result.
@@ -547,7 +549,7 @@ func (s *slot) adopt(runtime Runtime, survivor Instance) {
 			s.Generation, s.OrderedBy, s.Version = survivor.Generation, survivor.Generation, version
 		}
 		s.follow(runtime, survivor.ID, version, survivor.Env)
-		s.instance.unchecked = true
+		s.instance.unchecked, s.instance.adopted = true, true
 		if s.current() {
 			s.granted, s.former = survivor.Env, survivor.Former
 			s.trial.proved = version.ID == s.Proved || version.ID == s.Settled.Good
