@@ -96,7 +96,7 @@ Someone who wrote none of the code ran these on 1510a38b, one after the other, o
 
 | Profile | What happened | Who is wrong |
 |---|---|---|
-| `shipping` | P128, `probation-holds-the-wave`, for one generation | **The product, as in 3.1.** It is open |
+| `shipping` | P128, `probation-holds-the-wave`, for one generation | **The product, as in 3.1.** It was [mended](single-fixes.md) after this run. The aimed run that repeats it then reverted on the canary |
 | `calm` | P24, `hook-first`, 98 times | The rule. It is not changed |
 | `builders` | No node felt `flip` | The run. Its one flip struck a builder three seconds after that had been emptied, and changed no file |
 | `sharing` | `replica-checks-urgent` was never put to the test | The run. The replicas made all 15 urgent patches themselves |
@@ -133,3 +133,19 @@ Joining and keys (P610, P611), a carrier's rate and budget (P259), own values (P
 | The logbook | The budget for samples, and `--detail` |
 
 Many have Go tests. One rule is also wider than the manual: for the outfitter's app, `history-true` would miss a wrong `replaced` after a probation has passed.
+
+## Rehearsals, cases and soaks with tickets and parts
+
+**CI.** 939fb6d5 failed in two ways, beside eight developers and at a load of up to 134: no seed drew the keys of Compose, and a carrier kept a small job behind half-sent ones. Both were mended at their causes. 21c16e8d passed in 954 s.
+
+**The shared cases,** on 6bd86ebe with `JOBS=14`, in all folders but `scale` and `backlog`: 663 passed and 16 failed.
+
+| Cases | Cause |
+|---|---|
+| Four of the five that must fail | As above. `admitted/site-put-back-runs-no-hook-twice` passed |
+| Five that upgrade 2.0 straight to this release, or wait for level 3 | [They lose their subject](only-the-release-before.md#shared-cases-that-lose-their-subject) |
+| Five of `wanted` | Their features are not built |
+| `wanted/viewer-can-preview-a-commit` | It uses a plain viewer, and [a preview needs `--dry-runs`](keys.md#dry-runs) |
+| `sizes/jars-on-a-fast-idle-link-take-a-quick-effort` | A new field stood in the middle of the log line that it reads. That moved to the end, and the case passed |
+
+**A soak** of 80 minutes on 7399695d, from before this work, had 255 releases and no fault.
