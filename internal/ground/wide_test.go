@@ -11,6 +11,8 @@ import (
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/ground/ledger"
 	lt "lodestar/internal/ground/ledger/ledgertest"
+	"lodestar/internal/platform/agenda"
+	"lodestar/internal/platform/loop"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 )
@@ -155,5 +157,28 @@ func TestSitesThatAreFinishedOutOfTurnHaveNoOthersDraftedAgain(t *testing.T) {
 	}
 	if len(made) == 0 || len(made) > len(names) {
 		t.Errorf("%d intents were drafted ahead, for %d sites", len(made), len(names))
+	}
+}
+
+// stalledLoop runs no spare work, as if there were too much of it ever to end.
+type stalledLoop struct{ loop.Loop }
+
+func (l stalledLoop) Spare(func()) loop.Timer { return l.After(24*time.Hour, func() {}) }
+
+func TestAReplicaThatIsStillReadingTheSitesLeavesTheLeadToAnother(t *testing.T) {
+	for which := range 2 {
+		s := newTrio(t, 3)
+		s.widen(1000)
+		leader := s.leader()
+		others := slices.DeleteFunc(slices.Clone(s.members), func(m *member) bool { return m == leader })
+		reading := others[which].ground
+		reading.follower.agenda = agenda.New(stalledLoop{reading.loop}, 1, reading.follower.work)
+		clear(reading.follower.offered)
+		reading.note(ledger.Change{})
+		s.Run(time.Second)
+		leader.host.Partition()
+		if s.Run(time.Minute); s.leader() != others[1-which] || s.leader().ground.inbox == nil {
+			t.Errorf("the next leader sends nothing, with %d sites unread", s.leader().ground.follower.unread)
+		}
 	}
 }

@@ -146,6 +146,9 @@ func (g *Group) observe() {
 		delay = campaignRetry << min(g.campaigns-1, campaignDoubling)
 		delay += time.Duration(g.loop.Rand().Int64N(int64(delay)))
 	}
+	if defersToWarm(g) {
+		delay += coldDelay
+	}
 	g.planned = true
 	g.election.Within(g.wall(delay))
 }

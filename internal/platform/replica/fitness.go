@@ -44,6 +44,8 @@ type fitness struct {
 	// Keys counts the versions of the site's key that it holds, and Keyless is set if the one in use is not among them.
 	Keys    uint32 `cbor:"6,keyasint,omitempty"`
 	Keyless bool   `cbor:"7,keyasint,omitempty"`
+	// Cold is as NoteCold gave it.
+	Cold bool `cbor:"8,keyasint,omitempty"`
 }
 
 // cutOff reports whether a replica reaches under half as many machines as another does.
@@ -54,7 +56,7 @@ func (f fitness) handicap(most int) int {
 		return math.MaxInt32
 	}
 	handicap := f.Deaf
-	for _, ails := range []bool{f.Failing, f.cutOff(most)} {
+	for _, ails := range []bool{f.Failing, f.Cold, f.cutOff(most)} {
 		if ails {
 			handicap++
 		}
@@ -69,6 +71,7 @@ type ability struct {
 	// keys is 0 until it is told.
 	keys, keyInUse uint32
 	hearing
+	warmth
 	// These are by neighbour.
 	ignoredUntil, ignoredFor map[uint64]time.Duration
 	lastLed                  time.Duration
@@ -90,6 +93,7 @@ type ability struct {
 func newAbility(g *Group) ability {
 	return ability{
 		hearing:      newHearing(g.loop),
+		warmth:       warmth{changed: g.wake},
 		ignoredUntil: map[uint64]time.Duration{}, ignoredFor: map[uint64]time.Duration{}, cutOffAt: map[int]time.Duration{},
 		reconsider: loop.NewAlarm(g.loop, g.wake),
 	}
@@ -142,7 +146,7 @@ func (g *Group) forgetTroubles() {
 func (g *Group) fitness() fitness {
 	return fitness{
 		Known: true, Failing: g.failingUntil != 0, Deaf: len(g.deafUntil), Machines: g.machines, Ignored: len(g.ignoredUntil),
-		Keys: g.keys, Keyless: g.keys != 0 && g.keys <= g.keyInUse,
+		Keys: g.keys, Keyless: g.keys != 0 && g.keys <= g.keyInUse, Cold: g.cold,
 	}
 }
 
@@ -186,7 +190,11 @@ func (g *Group) giveWay() {
 	}
 	due, own := g.gaveWay+g.rest, g.fitness()
 	if !own.Failing && !own.Keyless && own.Deaf == 0 && own.Ignored == 0 {
-		due = max(due, g.outrankedSince+g.wall(reachSettles))
+		settles := reachSettles
+		if own.Cold {
+			settles = warmthSettles
+		}
+		due = max(due, g.outrankedSince+g.wall(settles))
 	}
 	if now < due {
 		g.reconsider.Within(due - now)
@@ -196,7 +204,7 @@ func (g *Group) giveWay() {
 		g.rest = 0
 	}
 	g.gaveWay, g.rest = now, min(max(2*g.rest, g.wall(firstRest)), g.wall(longestRest))
-	g.log.Warn("giving way to a fitter replica", "to", successor.index, "diskFails", own.Failing, "lacksKey", own.Keyless, "deafTo", own.Deaf, "ignoredBy", own.Ignored, "machines", own.Machines)
+	g.log.Warn("giving way to a fitter replica", "to", successor.index, "diskFails", own.Failing, "lacksKey", own.Keyless, "deafTo", own.Deaf, "ignoredBy", own.Ignored, "machines", own.Machines, "stillLoading", own.Cold)
 	node := g.node
 	node.TransferLeader(raftID(successor.index))
 	// With no ticks Raft never gives a transfer up, unless it is told to pass the lead to itself.

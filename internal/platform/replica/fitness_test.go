@@ -179,3 +179,47 @@ func TestAFollowerThatIsBehindCallsNoLeaderDeaf(t *testing.T) {
 	s.Run(time.Minute)
 	s.expectLeader(leader, "after a follower was late")
 }
+
+func TestAColdReplicaLeavesTheElectionToAWarmOne(t *testing.T) {
+	t.Parallel()
+	for which := range 2 {
+		s := runningSite(t, 1)
+		leader, first, second := s.roles()
+		cold, warm := []*member{first, second}[which], []*member{second, first}[which]
+		cold.NoteCold(true)
+		s.Run(time.Second)
+		leader.Partition()
+		if next := s.leader(); next != warm {
+			t.Errorf("%v was elected, and not %v", next.Host, warm.Host)
+		}
+	}
+}
+
+func TestAColdReplicaThatAloneHasTheLogIsElectedAndGivesWaySoon(t *testing.T) {
+	t.Parallel()
+	s := runningSite(t, 1)
+	leader, cold, warm := s.roles()
+	cold.NoteCold(true)
+	warm.Partition()
+	s.put(leader, "k=1")
+	leader.Partition()
+	warm.Heal()
+	if s.leader() != cold {
+		t.Fatal("a replica without the last entry was elected")
+	}
+	s.await("handover", 2*time.Second, func() bool { return s.leading() == warm })
+	s.expect(warm, "k", "1")
+}
+
+func TestReplicasThatWarmUpTogetherKeepTheirLeader(t *testing.T) {
+	t.Parallel()
+	s := runningSite(t, 1)
+	leader, first, second := s.roles()
+	for _, cold := range []bool{true, false} {
+		for _, m := range []*member{first, second, leader} {
+			m.NoteCold(cold)
+			s.Run(300 * time.Millisecond)
+		}
+	}
+	s.expectLeader(leader, "after all three had read a new fleet")
+}
