@@ -16,7 +16,14 @@ func (s *rig) instancesOf(release string) []*program {
 	return slices.DeleteFunc(s.instances(web), func(p *program) bool { return p.Env["RELEASE"] != release })
 }
 
-func (s *rig) crashInstance(p *program) { s.machines[p.machine].exit(p.ID, 0, "exit status 1") }
+func (s *rig) crashInstance(p *program) {
+	const problem = "exit status 1"
+	machine := s.machines[p.machine]
+	if machine.Process() == nil {
+		machine.unheard = append(machine.unheard, unheardExit{p.Instance, problem})
+	}
+	machine.exit(p.ID, 0, problem)
+}
 
 func TestStalledRequiredGenerationGivesWayOnlyIfAbandoned(t *testing.T) {
 	t.Parallel()

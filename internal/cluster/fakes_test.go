@@ -199,6 +199,8 @@ type fakeRuntime struct {
 	// upgraded makes its next agent say that it is not the installed program.
 	upgraded bool
 	services map[string]string
+	// unheard are the exits that came while it had no agent.
+	unheard []unheardExit
 	// firstCheck is how long a new agent takes to find a survivor healthy.
 	firstCheck time.Duration
 	// writer names the start that first wrote web's data, and aside those whose data was set aside.
@@ -223,6 +225,11 @@ type fakeRuntime struct {
 	tagHangs func() bool
 }
 
+type unheardExit struct {
+	agent.Instance
+	problem string
+}
+
 func (r *fakeRuntime) Retain([]digest.Sum) {}
 
 func (r *fakeRuntime) Watch(events func(agent.Event)) (survivors []agent.Instance) {
@@ -239,6 +246,11 @@ func (r *fakeRuntime) Watch(events func(agent.Event)) (survivors []agent.Instanc
 			})
 		}
 	}
+	for _, exit := range r.unheard {
+		survivors = append(survivors, exit.Instance)
+		r.Process().Post(func() { events(agent.Event{ID: exit.ID, Exited: true, Problem: exit.problem}) })
+	}
+	r.unheard = nil
 	return survivors
 }
 
@@ -347,6 +359,7 @@ func (r *fakeRuntime) Set(app string, since uint64) {
 func (r *fakeRuntime) powerOff() {
 	r.PowerOff()
 	clear(r.programs)
+	r.unheard = nil
 }
 
 // unseal opens "LABEL=secret".

@@ -41,17 +41,19 @@ func (s *slot) trackRelapses(event Event) {
 		s.awaitSteadiness()
 	case !event.Healthy:
 		stop(&r.steady)
-		// An earlier agent's instance is not proven to this one, and may have ended meanwhile.
-		unseen := s.instance.adopted && s.trial.proved && event.Exited && !event.Lost && !s.instance.stopping && (phase == order.Healthy || s.instance.unchecked)
-		if phase != order.Proven && !unseen || event.Refused {
+		// An earlier agent's instance is not proven to this one, so what that agent stored decides.
+		wasWell := s.instance.adopted && s.trial.proved && s.Well != 0
+		if phase != order.Proven && !wasWell || event.Refused {
 			return
 		}
-		s.edited = true
+		lasted := s.agent.loop.Elapsed() - r.healthySince
+		if wasWell {
+			lasted = max(lasted, time.Duration(s.agent.recorder.Now()-s.Well)*time.Second)
+		}
+		s.edited, s.instance.adopted = true, false
 		r.Count++
-		if r.flapping() && s.instance.adopted { // nobody knows how long it had been healthy
-			r.Longest = steadyAfter
-		} else if r.flapping() {
-			r.Longest = max(r.Longest, s.agent.loop.Elapsed()-r.healthySince)
+		if r.flapping() {
+			r.Longest = max(r.Longest, lasted)
 		}
 	}
 }

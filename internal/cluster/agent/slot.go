@@ -145,7 +145,7 @@ type instance struct {
 	unpruned, overwritten, unrestarted string
 	// inherited is set if it started before the generation that is being judged.
 	inherited bool
-	// adopted is set if an earlier agent started it.
+	// adopted is set if an earlier agent started it, until it relapses.
 	adopted bool
 }
 

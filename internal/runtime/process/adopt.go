@@ -57,13 +57,13 @@ func (r *Runtime) findSurvivors() (survivors []*instance, err error) {
 }
 
 // endIsNews reports whether an instance has ended, in this boot, in a way that its agent must hear of: a
-// hook's outcome, or an exit that counts against a probation.
+// hook's outcome, or an exit that nobody asked for, which counts against a canary or a probation.
 func (in *instance) endIsNews() bool {
 	outcome := shim.ReadOutcome(in.outcomePath())
 	if outcome == nil || !isOfThisBoot(in.ShimBirth) {
 		return false
 	}
-	return in.Instance.Hook || in.Instance.Spec.Rollout.Probation > 0 && !outcome.Interrupted
+	return in.Instance.Hook || !outcome.Interrupted
 }
 
 // Marker is the variable by which an instance's processes can be found.

@@ -34,11 +34,11 @@ func TestInstancesOutliveTheAgentAndAreAdopted(t *testing.T) {
 	}
 
 	r.open()
-	if len(r.survivors) != 2 || r.awaitHealth("lives", true).Port != port {
+	if len(r.survivors) != 3 || r.awaitHealth("lives", true).Port != port {
 		t.Fatalf("survivors: %+v", r.survivors)
 	}
 	must(0, os.WriteFile(r.Path("data", "web", ownID("lives")), nil, 0o644))
-	for _, id := range []string{"lives", "hook"} {
+	for _, id := range []string{"lives", "dies", "hook"} {
 		if exit := r.awaitExit(id); exit.Lost || exit.Problem != "exit status 7" {
 			t.Errorf("%s: %+v", id, exit)
 		}
@@ -170,16 +170,15 @@ func TestASurvivorKnowsItsAge(t *testing.T) {
 	}
 }
 
-func TestTheNextAgentHearsOfAnExitThatCountsAgainstAProbation(t *testing.T) {
-	r, tried := newRig(t), script("tried", `until [ -e $LODESTAR_DATA/end ]; do sleep 0.01; done; exit 3`)
-	tried.Spec.Rollout.Probation = 1
-	r.Start(tried)
-	r.awaitHealth("tried", true)
+func TestTheNextAgentHearsOfNoExitThatWasAskedFor(t *testing.T) {
+	r := newRig(t)
+	r.Start(script("a", "exec sleep 600"))
+	r.awaitHealth("a", true)
 	r.Close()
-	left := must(readRecord(r.Own("instances", tried.ID), tried.ID))
-	must(0, os.WriteFile(r.Path("data", "web", "end"), nil, 0o644))
+	left := must(readRecord(r.Own("instances", ownID("a")), ownID("a")))
+	left.askToStop()
 	r.loop.Await(func() bool { return !left.lives() })
-	if r.open(); len(r.survivors) != 1 || r.awaitExit("tried").Problem != "exit status 3" {
-		t.Errorf("it heard %+v", r.last)
+	if r.open(); len(r.survivors) != 0 {
+		t.Errorf("survivors: %+v", r.survivors)
 	}
 }
