@@ -222,6 +222,7 @@ To learn the design, begin with [custody](custody-by-state.md), [scheduling](sch
 - [The goals that were missed](goals.md)
 - [Reading every package](the-read.md)
 - [The measurements that the long manual held](measurements.md)
+- [Figures that the manual no longer gives](earlier-figures.md)
 
 ## Bugs
 - [Every bug, by subject](bugs/README.md)

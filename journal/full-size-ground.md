@@ -3,7 +3,7 @@
 ## The problem
 With 20 apps on each of 2,000 sites, [the stand-in](stand-in.md) ran. With 100, the first install never ended: 53 apps were shown after eleven minutes, and the leader held 8 GB. We had guessed at a cost for each pair that grew with the ledger. That was wrong. The ledger's cost was nearly flat, and two queues were not.
 
-Outside the section on the goals, every figure here is one run of `lodestar lab ground` at full size, on a machine whose load was 50 to 400 on 32 cores. They show causes, not speeds. [The manual's figures](../docs/figures.md#a-ground-with-2000-sites) are from a quiet machine.
+Outside the section on the goals, every figure here is one run of `lodestar lab ground` at full size, on a machine whose load was 50 to 400 on 32 cores. They show causes, not speeds. [The manual's figures](earlier-figures.md#a-ground-with-2000-sites) are from a quiet machine.
 
 ## Two queues
 A heap profile gave the first cause, which no processor profile had shown. **1.4 of 2.7 GB were decoded reports that waited for the log.** Relays keep only a site's newest report, but the ground queued every one that it was handed. Once it was behind, its receipts were late, so reports kept their old outcomes and shipments their old jobs, and each cost more. It never caught up, since it worked through reports that were minutes out of date. Now 64 are under way, and the rest wait undecoded, one for each slot.

@@ -50,7 +50,7 @@ Each row has the last figure, and links to its method. A goal that is not here w
 | [Bytes on a clean bearer](../docs/figures.md#ip-links) | 1.08 | 1.24 at 88 kbit/s; met above that | |
 | [Goodput](../docs/figures.md#ip-links) | 85% | 79 to 83% at 1.2 Gbit/s and 600 ms with loss; met elsewhere | |
 | [A relay](gigabits.md); processor time at each end | 4 Gbit/s; 4 ns a byte | 3.4 to 3.7; 3.8 to 5.0 | |
-| [Upgrades over zstd's path](../docs/figures.md#from-a-deploy-until-it-runs) | 0.8 | 0.80, 0.80 and 0.93 | The third run's host was busy |
+| [Upgrades over zstd's path](earlier-figures.md#from-a-deploy-until-it-runs) | 0.8 | 0.80, 0.80 and 0.93 | The third run's host was busy |
 | [Three more builders](real-sites.md) | 5 times one replica | 1.64 times three replicas | The replicas check every patch |
 | [2,000 real sites](real-sites.md): a rollback saved; after a power cut | 250 ms; 2 s | 255 ms; 2.15 s, each at worst | |
 | The same: a release to all saved; shown | 1 s; 10 s | 1.17 s, and 2.1 during the install; 10.8 s | The answer waits for 2,000 sites' plans, since it has their forecasts |
@@ -58,7 +58,7 @@ Each row has the last figure, and links to its method. A goal that is not here w
 | A site of one computer | 40 MB | 53 MB resident, of which [20 are private](../docs/figures.md#memory-of-a-site) | |
 | [`armada`](wide-simulation.md) | 20 minutes and 16 GB | Unfinished after 111 minutes and 43 GB | |
 | [A small deploy across regions](../docs/figures.md#a-ground-in-three-regions) | 0.5 s | A median of 0.38, and 0.57 at worst | |
-| [The forwarder](../docs/figures.md#on-a-machine), at p99 | 0.2 ms | 0.18 ms on one computer, 0.35 on another | The cost of a second connection there |
+| [The forwarder](earlier-figures.md#on-a-machine), at p99 | 0.2 ms | 0.18 ms on one computer, 0.35 on another | The cost of a second connection there |
 | Old and new timed alternately | Every figure | Deploys, a real day and regions only | 2.0 has no bearers, and cannot hold 2,000 sites |
 
 ### Fresh seeds

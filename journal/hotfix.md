@@ -35,7 +35,7 @@ Drafting both purely was considered: every rule that reads a generation, a step 
 - **A rollback dropped a hotfix of settings that had run,** since a step with no release could be no target. It now returns to the release under it, with its settings.
 
 ## What it gains
-[The figures](../docs/figures.md#hotfixes) are from draws 3001 to 3040. Here they are as ratios to commit 25c844c on the same draws, with the goal in brackets:
+[The figures](earlier-figures.md#hotfixes) are from draws 3001 to 3040. Here they are as ratios to commit 25c844c on the same draws, with the goal in brackets:
 
 | Shape | Urgent p99 | Urgent mean | Mean of all, with no hotfix |
 |---|--:|--:|--:|

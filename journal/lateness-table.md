@@ -1,6 +1,6 @@
 # Lateness against its targets
 
-These are ratios of 3cd1d420 to release 2.0, with nominal costs, on seeds from 74001. Nothing was tuned on those. Each cell gives the result and then the target. [The figures](../docs/figures.md#lateness) have the minutes. Runs with hotfixes were scored from the simulator's `pairs.csv`, since the outside scorer knows only one generation for each op.
+These are ratios of 3cd1d420 to release 2.0, with nominal costs, on seeds from 74001. Nothing was tuned on those. Each cell gives the result and then the target. [The figures](earlier-figures.md#lateness) have the minutes. Runs with hotfixes were scored from the simulator's `pairs.csv`, since the outside scorer knows only one generation for each op.
 
 | Shape | Draws | Urgent p99 with hotfixes | Urgent mean with hotfixes | Mean, unchanged | Urgent p99 and mean, unchanged |
 |---|--:|---|---|---|---|
@@ -30,12 +30,12 @@ The rule for silent windows was chosen on seeds 74001 to 74020, so 5b59a75e was 
 `ack-loss`'s mean is 0.97 of 2.0's, and its urgent mean 1.06, just past the 5% allowed. `day-small`'s mean is 1.03 here and 0.97 above, so no gain is shown there.
 
 ## Real processes against the simulator
-[The figures](../docs/figures.md#on-real-processes) have each run of `day-small`, seed 84117. At speed 600 the quiet runs' means were 20 to 46% over the simulator's, against a goal of 15%. At speed 100 the same draw was 11% over, though its machine was overloaded. The median pair is 3.8 minutes late in the simulator and about 8 at speed 600, a difference of 0.4 real seconds. So most of the gap is real time that the faster clock multiplies. Runs whose host was busy show the same: 1,059 s of waiting took the mean to 87.
+[The figures](earlier-figures.md#on-real-processes) have each run of `day-small`, seed 84117. At speed 600 the quiet runs' means were 20 to 46% over the simulator's, against a goal of 15%. At speed 100 the same draw was 11% over, though its machine was overloaded. The median pair is 3.8 minutes late in the simulator and about 8 at speed 600, a difference of 0.4 real seconds. So most of the gap is real time that the faster clock multiplies. Runs whose host was busy show the same: 1,059 s of waiting took the mean to 87.
 
 We allowed 9098c70 270 s a run, which was too little. Its urgent pairs had all arrived, but its mean is unknown. The earlier gap between 1.0 and 2.0 on seed 61803 was not played again; one program's own runs differ by 3.4 minutes here.
 
 ## The last draws
-[The figures](../docs/figures.md#lateness) are of 064b8c04, on seeds from 91001. One draw of `staged` with real costs left 13 pairs undelivered, [through a bug](bugs/waiting-release-taken-for-lost.md), so that row was played again with its fix. No other draw broke a promise. These are ratios to 2.0 at nominal costs, with the ops unchanged:
+[The figures](earlier-figures.md#lateness) are of 064b8c04, on seeds from 91001. One draw of `staged` with real costs left 13 pairs undelivered, [through a bug](bugs/waiting-release-taken-for-lost.md), so that row was played again with its fix. No other draw broke a promise. These are ratios to 2.0 at nominal costs, with the ops unchanged:
 
 | Shape | Urgent p99 | Urgent mean | Mean (target) |
 |---|--:|--:|--:|

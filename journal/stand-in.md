@@ -12,7 +12,7 @@ The simulator charges protocol logic no time, so it cannot show a ground that st
 - **Every answer is checked** against what was saved, what the site did, and that reader's row before.
 
 ## Against the goals
-[The figures](../docs/figures.md#a-ground-with-2000-sites) are from one run with 20 apps on each site. The goals were set for 100, so **none is shown to be met at full size.**
+[The figures](earlier-figures.md#a-ground-with-2000-sites) are from one run with 20 apps on each site. The goals were set for 100, so **none is shown to be met at full size.**
 
 | Goal | At a fifth of the rows |
 |---|---|
@@ -32,7 +32,7 @@ The slow rollbacks fit [a release to all being decided in one turn](splitting-th
 We expected the first install of 100 apps to take two or three minutes. It was stopped after 474 s, with 52 apps shown. Twenty apps take under 3 s each, and these took about 9 s each, with more than four times the memory. So the cost of a pair seems to grow with the pairs that are under way or already there. The replicas used 4.8 of their 24 cores, which points to one loop. [The cause was found later](full-size-ground.md), and was another. That run was on a slightly earlier build than the run with 20 apps.
 
 ## What the work for scale cost in lateness
-[Pooled over fresh draws](../docs/figures.md#lateness) at equal costs, `rush` and `storm` are within 3.5% of release 2.0 in the published columns. The p99 of bulk releases in `storm` rose from 818 to 904 minutes. Urgent releases in `day-small` are 6% later, so the same 60 draws were played on four builds between the two releases, oldest first:
+[Pooled over fresh draws](earlier-figures.md#lateness) at equal costs, `rush` and `storm` are within 3.5% of release 2.0 in the published columns. The p99 of bulk releases in `storm` rose from 818 to 904 minutes. Urgent releases in `day-small` are 6% later, so the same 60 draws were played on four builds between the two releases, oldest first:
 
 | Build | Urgent p99 | Urgent mean | Mean of all |
 |---|--:|--:|--:|
