@@ -430,7 +430,7 @@ All ran as real processes on four cores of a busy computer, and every start chec
 |---|---|---|
 | With one replica on 3.1, a patch of 28 MB was priced at 1 s, and was unmade after a minute. It was never begun again | Its bytes were taken for random, so every effort had one price, and an overrun slowed all rivals alike. By reading, a replica of 3.1 had measured it, which gives no makeup | Mended (`TestABuildWhoseBytesWereTakenForRandomBeginsAgain`). The first price is still wrong |
 | On disks of 600 MB, 180 MB of an upload that nobody repeated kept out a deploy of 200 MB, also after a restart | It is spared for six hours while a fifth is free, and a deploy asks for twice its size | Known issue. Giving such uploads up once a deploy lacked room freed nothing on real processes, which was not traced |
-| A drain during a rollout to all machines had the rest replaced two at a time, as under 3.1 | The drained machine loses its seat, and its instance still counts as serving | Known issue |
+| A drain during a rollout to all machines had the rest replaced two at a time, as under 3.1 | The drained machine loses its seat, and its instance still counts as serving | Mended |
 | Once in about fifteen kills of the ground's leader, a patch waited 61 s | By the byte counts, six pieces died with the leader. The next one sends those again after `inventoryTime` | Only time. It did not repeat in eight tries |
 
 - **Between parts.** The ground was held to a sliver of a core until a site had 4 MB of a patch of 18 MB. Of 46 deploys, about half were struck before the patch was whole: the leader, a builder and the relay killed or wiped, a site's leader killed, a cancellation, a rollback, a newer release, a promotion, and a second app with the same files. Some had a site or a relay of 3.1. Agents, a site's disks and the whole ground were struck just after the last part. All ran within 5 s of the fault, but for the first and last rows above, a wiped site of one computer (39 s), and damage to every controller's pieces at once (66 s).

@@ -2,10 +2,12 @@ package cluster
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
 )
 
 func (s *rig) revert() {
@@ -60,6 +62,24 @@ func TestADrainDuringARestartKeepsMaxUnavailable(t *testing.T) {
 	s.Run(time.Hour)
 	s.expectRunning("1 1")
 	equal(t, "the fewest healthy, and the programs on the drained machine", fmt.Sprint(s.fewest, len(drained.programs)), "1 0")
+}
+
+func TestADrainDuringARolloutToAllKeepsMaxUnavailable(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1, 6)
+	s.install(stateless(1, spec.All))
+	s.fewest = 6
+	s.deploy(stateless(2, spec.All))
+	s.await("the first stop", func() bool { return s.fewest == 5 })
+	s.assign(message.Drain, 5)
+	down := 0
+	s.await("the rollout", func() bool {
+		healthy := slices.DeleteFunc(s.instances(web), func(p *program) bool { return !p.healthy || p.machine == 5 })
+		down = max(down, 5-len(healthy))
+		return s.status().Generation == 2 && s.status().State == message.Running
+	})
+	s.expectRunning("2 2 2 2 2")
+	equal(t, "the most that were down, of the machines that stay", down, 1)
 }
 
 // growing has begun a rollout that adds instances, and has yet to prove them.

@@ -117,7 +117,7 @@ func Want(v View) Plan {
 	}
 	d.placeOthers()
 	for at, p := range d.Places {
-		d.Places[at].Serves = d.serves(v.slot(p.Machine))
+		d.Places[at].Serves = d.serves(v.slot(p.Machine)) && !d.standsInForNone(p.Machine)
 	}
 	d.Reason = d.reason()
 	d.isRound = d.onlyTakesTurns()
@@ -348,6 +348,11 @@ func (d *draft) serves(s *Slot) bool {
 		return s.Phase == order.Proven || s.Phase == order.Healthy && d.pace != paused
 	}
 	return s.Phase >= order.Healthy
+}
+
+// standsInForNone reports whether a machine has left an app that runs on each. No other machine's instance is made up for by its own.
+func (d *draft) standsInForNone(machine int) bool {
+	return d.target != nil && d.target.Spec.Replicas == spec.All && d.Excused(machine) && !slices.Contains(d.seats, d.slot(machine))
 }
 
 // installJob ends the service that a job may replace, and gets a machine ready for a schedule.
