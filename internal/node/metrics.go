@@ -19,6 +19,7 @@ import (
 	"lodestar/internal/dtn/custody"
 	"lodestar/internal/dtn/link"
 	"lodestar/internal/node/config"
+	"lodestar/internal/node/program"
 	"lodestar/internal/platform/loop"
 	"lodestar/internal/platform/replica"
 	"lodestar/internal/protocol/message"
@@ -108,7 +109,7 @@ func (p *process) measure(sampled bool) reading {
 	r.sound, r.Problem = r.Problem == "", cmp.Or(r.Problem, r.backlog)
 	r.Ready = r.Problem == ""
 	r.gauge("ready", "Whether the node can do its job.", oneIf(r.Ready))
-	r.gauge("info", "The node's role and build.", 1, "role", string(p.Role), "site", p.Site, "version", Version())
+	r.gauge("info", "The node's role and build.", 1, "role", string(p.Role), "site", p.Site, "version", program.Version())
 	return r
 }
 

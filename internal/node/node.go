@@ -18,6 +18,7 @@ import (
 
 	"lodestar/internal/cluster/known"
 	"lodestar/internal/node/config"
+	"lodestar/internal/node/program"
 	"lodestar/internal/platform/disk/files"
 	"lodestar/internal/platform/lan"
 	"lodestar/internal/platform/loop/realloop"
@@ -148,7 +149,7 @@ func (p *process) run(ctx context.Context) (err error) {
 	if err := p.start(running); err != nil {
 		return err
 	}
-	p.log.Info("started", "version", Version())
+	p.log.Info("started", "version", program.Version())
 	p.upgrader.Started(p.loop)
 	p.loop.Run(running)
 	if ctx.Err() == nil {

@@ -28,6 +28,7 @@ import (
 	"lodestar/internal/ground/server"
 	"lodestar/internal/node/config"
 	"lodestar/internal/node/follow"
+	"lodestar/internal/node/program"
 	"lodestar/internal/platform/cores"
 	"lodestar/internal/platform/disk/blobs"
 	"lodestar/internal/platform/disk/filekv"
@@ -62,7 +63,7 @@ func (p *process) startRelay(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	self, err := upgrade.NewRelay(p.loop, p.upgrader, node, depot, Version())
+	self, err := upgrade.NewRelay(p.loop, p.upgrader, node, depot, program.Version())
 	if err != nil {
 		return err
 	}
@@ -131,7 +132,7 @@ func (p *process) startGround(ctx context.Context) error {
 		Seating: member, URL: operatorsURL, Identify: func(address spec.Address) (int, error) { return p.identify(ctx, address) },
 		Keys: p.ring, Fleet: installed.Fleet, AdminToken: p.secrets.AdminToken,
 		Layouts: installed.Layouts, Common: wire.Encode(config.Common{MetricsToken: p.secrets.MetricsToken, Clock: p.Clock}),
-		Version: Version(), CheckPeers: checkGround(ctx, p, group), MostEntries: release.EntriesWithin(footprint.Memory(), release.GroundBytesPerEntry),
+		Version: program.Version(), CheckPeers: checkGround(ctx, p, group), MostEntries: release.EntriesWithin(footprint.Memory(), release.GroundBytesPerEntry),
 		Accounts: func() []api.Replica { return alerter.Accounts(ctx, peers.Client, peers.Locate()) },
 	})
 	if err != nil {
@@ -160,7 +161,7 @@ func (p *process) startGround(ctx context.Context) error {
 	go alerts.Compare(ctx, settings.Client, peers.Locate)
 	p.onCopy = func(peer lan.Peer, host string) { g.NoteCopy(peer.Index, host) }
 	p.allowUpgrades(ctx, depot.Depot)
-	follow.Ground(p.upgrader, place, group, g, depot, Version())
+	follow.Ground(p.upgrader, place, group, g, depot, program.Version())
 	exchange, routes := media.Exchange{Loop: p.loop, Node: node, KV: parts.KV}, http.NewServeMux()
 	routes.Handle("GET "+upgrade.StatusPath, p.upgrader)
 	routes.Handle("/content/", depot.Handler())
@@ -216,7 +217,7 @@ func (p *process) startController(ctx context.Context) error {
 	controller, err := cluster.New(cluster.Config{
 		Loop: p.loop, KV: parts.KV, Member: member, Depot: ondisk.ForController(depot), Stored: depot.Stored, Node: node, Crates: crates.store(), HostsAgent: hosted != nil,
 		Ground: installed.Charter.Ground().Node, Machines: p.MachineCount, Unseal: p.ring.Unseal, CheckSigned: p.ring.CheckSigned, PatchFormat: patch.Version,
-		Version: Version(), OldPackage: p.upgrader.OldPackage, Cores: cores.Count(), Listening: len(p.Machines),
+		Version: program.Version(), OldPackage: p.upgrader.OldPackage, Cores: cores.Count(), Listening: len(p.Machines),
 	})
 	if err != nil {
 		return err

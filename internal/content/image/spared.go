@@ -9,8 +9,9 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"syscall"
 	"time"
+
+	"lodestar/internal/platform/disk/files"
 )
 
 // Spared are the files that UnpackBeside has not written, by their paths from the root, which begin with a slash.
@@ -121,10 +122,10 @@ func (s *Spared) looksLike(twin *os.File, header *tar.Header) bool {
 	if err != nil || !info.Mode().IsRegular() {
 		return false
 	}
-	stat := info.Sys().(*syscall.Stat_t)
-	sameOwner := !s.unpacker.owners || int(stat.Uid) == header.Uid && int(stat.Gid) == header.Gid
+	uid, gid := files.Owner(info)
+	sameOwner := !s.unpacker.owners || uid == header.Uid && gid == header.Gid
 	sameMode := info.Mode() == header.FileInfo().Mode()
-	return sameOwner && sameMode && stat.Nlink == 1 && info.Size() == header.Size && info.ModTime().Equal(header.ModTime)
+	return sameOwner && sameMode && hasOneName(info) && info.Size() == header.Size && info.ModTime().Equal(header.ModTime)
 }
 
 // compare gives nil if a twin has an entry's bytes, and otherwise all of those, from their start.

@@ -11,10 +11,10 @@ import (
 	"path/filepath"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	securejoin "github.com/cyphar/filepath-securejoin"
-	"golang.org/x/sys/unix"
 )
 
 // Limits on all of an image's layers together, once they are unpacked.
@@ -159,7 +159,7 @@ func (u *unpacker) makeParents(dir string) error {
 		return nil
 	}
 	if u.spared != nil && u.spared.Has(dir[len(u.root):]) {
-		return unix.ENOTDIR
+		return syscall.ENOTDIR
 	}
 	if err := u.makeParents(filepath.Dir(dir)); err != nil {
 		return err
@@ -209,7 +209,7 @@ func (u *unpacker) create(target string, header *tar.Header, content io.Reader) 
 	case tar.TypeSymlink:
 		err = u.link(os.Symlink, header.Linkname, target)
 	case tar.TypeFifo:
-		err = unix.Mkfifo(target, 0o600)
+		err = makePipe(target)
 	case tar.TypeLink:
 		// The first name has the owner and mode. It may be a symbolic link.
 		first, err := u.resolve(header.Linkname)

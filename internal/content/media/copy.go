@@ -6,7 +6,6 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"syscall"
 
 	"lodestar/internal/content/release"
 	"lodestar/internal/platform/disk/files"
@@ -86,7 +85,7 @@ func Copy(ctx context.Context, path string, r io.Reader, accept func(*Reader) er
 // what root left for it. Anyone else's attempt fails, and changes nothing.
 func adoptOwner(path string) {
 	if dir, err := os.Stat(filepath.Dir(path)); err == nil {
-		owner := dir.Sys().(*syscall.Stat_t)
-		_ = os.Lchown(path, int(owner.Uid), int(owner.Gid))
+		uid, gid := files.Owner(dir)
+		_ = os.Lchown(path, uid, gid)
 	}
 }

@@ -2,10 +2,21 @@ package release
 
 import (
 	"errors"
+	"io/fs"
 	"slices"
+	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
+
+// changeTime is moved by a chmod, a chown or a copy, which leave a file's mtime.
+func changeTime(info fs.FileInfo) time.Time {
+	if stat, ok := info.Sys().(*syscall.Stat_t); ok {
+		return time.Unix(stat.Ctim.Unix())
+	}
+	return time.Time{}
+}
 
 func cloneFile(to, from int) error { return unix.IoctlFileClone(to, from) }
 

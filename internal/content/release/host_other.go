@@ -2,9 +2,12 @@
 
 package release
 
-import "errors"
+import "context"
 
-func cloneFile(_, _ int) error { return errors.ErrUnsupported }
+// Write refuses, since only Linux is sure to keep a release's modes, links and names.
+func Write(_ context.Context, dir string, _ *Manifest, _ Source) error {
+	return invalid("%s: a release's files can be written only on Linux", dir)
+}
 
 func hasWriter(string) bool { return false }
 

@@ -6,7 +6,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
 	"time"
 )
 
@@ -28,14 +27,6 @@ type gitFile struct {
 
 // stricterUmasks are those that a pull may have had. Git's own files look the same under 007 as under 027, so that stands for both.
 var stricterUmasks = []uint32{0o027, 0o077}
-
-// changeTime is moved by a chmod, a chown or a copy, which leave a file's mtime.
-func changeTime(info fs.FileInfo) time.Time {
-	if stat, ok := info.Sys().(*syscall.Stat_t); ok {
-		return time.Unix(stat.Ctim.Unix())
-	}
-	return time.Time{}
-}
 
 // umaskBehind is the stricter umask that would explain a mode, or 0.
 func umaskBehind(mode uint32) uint32 {

@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"syscall"
 
 	"golang.org/x/sync/errgroup"
 )
@@ -105,11 +104,6 @@ func cutAll(ctx context.Context, files []pendingFile, hashers *hashers) error {
 // inode identifies a file across its hard links.
 type inode struct{ device, number uint64 }
 
-func inodeOf(info fs.FileInfo) inode {
-	stat := info.Sys().(*syscall.Stat_t)
-	return inode{uint64(stat.Dev), stat.Ino} //nolint:unconvert // Dev's type varies by platform.
-}
-
 // walk visits everything under root, parents first, with paths relative to it.
 func walk(root string, visit func(name string, info fs.FileInfo) error) error {
 	// The trailing slash follows a root that is itself a symbolic link.
@@ -136,12 +130,15 @@ func readDir(ctx context.Context, root string, files *tree, hashers *hashers) er
 			return nil
 		}
 		full := filepath.Join(root, name)
-		if first, ok := seen[inodeOf(info)]; ok {
+		id, err := inodeOf(full, info)
+		if err != nil {
+			return err
+		}
+		if first, ok := seen[id]; ok {
 			return files.link(name, first)
 		}
 		var target string
 		if info.Mode()&fs.ModeSymlink != 0 {
-			var err error
 			if target, err = os.Readlink(full); err != nil {
 				return err
 			}
@@ -157,7 +154,7 @@ func readDir(ctx context.Context, root string, files *tree, hashers *hashers) er
 			files.built.noteCapabilities(name, permitted(capabilityOf(full)))
 		}
 		if err == nil && node.kind == File {
-			seen[inodeOf(info)] = name
+			seen[id] = name
 			pending = append(pending, pendingFile{node, func() (io.ReadCloser, error) { return os.Open(full) }, origin{path: full}, info.Size()})
 		}
 		return errors.Join(err, ctx.Err())

@@ -5,6 +5,8 @@ import (
 	"os"
 	"slices"
 	"sync"
+
+	"lodestar/internal/platform/disk/files"
 )
 
 // Spool is a Source and Sink for one command's work on large releases. It keeps
@@ -21,11 +23,11 @@ type Spool struct {
 
 // NewSpool makes an empty spool in dir, or in the temporary directory if dir is "".
 func NewSpool(dir string) (*Spool, error) {
-	file, err := os.CreateTemp(dir, "lodestar-spool-")
+	file, err := files.Nameless(dir, "lodestar-spool-")
 	if err != nil {
 		return nil, err
 	}
-	return &Spool{file: file, offsets: map[Chunk]int64{}, promised: map[Chunk]func() error{}}, os.Remove(file.Name())
+	return &Spool{file: file, offsets: map[Chunk]int64{}, promised: map[Chunk]func() error{}}, nil
 }
 
 // Put implements Sink.

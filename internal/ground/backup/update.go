@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sys/unix"
 
 	"lodestar/api"
 	"lodestar/internal/content/digest"
@@ -73,10 +72,11 @@ func (m Mirror) Update() (_ *Updater, err error) {
 	if u.lock, err = os.OpenFile(m.path(markerDir, "lock"), os.O_CREATE|os.O_RDWR, 0o600); err != nil {
 		return nil, err
 	}
-	if err = unix.Flock(int(u.lock.Fd()), unix.LOCK_EX|unix.LOCK_NB); errors.Is(err, unix.EWOULDBLOCK) {
-		err = fmt.Errorf("another backup is writing to %s", m)
-	} else if err == nil {
+	taken, err := files.TryLock(u.lock)
+	if taken {
 		err = u.open()
+	} else if err == nil {
+		err = fmt.Errorf("another backup is writing to %s", m)
 	}
 	if err != nil {
 		return nil, errors.Join(err, u.Close())
@@ -113,7 +113,7 @@ func (u *Updater) Close() error { return u.lock.Close() }
 func (u *Updater) From(ctx context.Context, source Source) (Summary, error) {
 	summary, err := u.update(ctx, source)
 	// What a failed update has copied would keep the disk full, even once the ground had let go of it.
-	if full := errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT); full && u.last != nil {
+	if files.IsFull(err) && u.last != nil {
 		u.list(u.last)
 		err = errors.Join(err, u.sweep())
 	}

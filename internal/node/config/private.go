@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 )
 
@@ -49,7 +50,8 @@ const groupAccess, othersAccess = 0o070, 0o007
 // by way of a FAT stick gives it. Where that fails, a group may keep its access.
 func KeepPrivate(path string) error {
 	info, err := os.Stat(path)
-	if err != nil || info.Mode()&(groupAccess|othersAccess) == 0 {
+	// Windows shows every file as open to all. Its access lists come from the directory.
+	if err != nil || runtime.GOOS == "windows" || info.Mode()&(groupAccess|othersAccess) == 0 {
 		return err
 	}
 	// Some file systems ignore this, so only a second look tells.

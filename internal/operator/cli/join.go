@@ -1,3 +1,5 @@
+//go:build linux
+
 package cli
 
 import (
@@ -8,7 +10,6 @@ import (
 	"net"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -68,15 +69,6 @@ func newJoin(term *terminal) *cobra.Command {
 		flags.Lookup(name).DefValue = "0" // so that the help shows no other default
 	}
 	return command
-}
-
-var keyName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._/-]{0,62}$`)
-
-func checkKeyName(name string) error {
-	if name != "" && !keyName.MatchString(name) {
-		return exit.BadInput.Errorf("--name must be up to 63 letters, digits, dots, dashes, slashes and underscores, and begin with a letter or digit")
-	}
-	return nil
 }
 
 func (j *joining) run(ctx context.Context, term *terminal, path string) (err error) {

@@ -11,7 +11,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
@@ -21,6 +20,7 @@ import (
 	"lodestar/internal/content/patch/growing"
 	"lodestar/internal/content/patch/version"
 	"lodestar/internal/content/release"
+	"lodestar/internal/platform/disk/files"
 	"lodestar/internal/platform/exit"
 	"lodestar/internal/platform/footprint"
 	"lodestar/internal/platform/heaplimit"
@@ -153,11 +153,11 @@ func makePatch(ctx context.Context, oldPath, newPath, file string, o patch.MakeO
 	}
 	old, target := artifacts[0], artifacts[1]
 
-	out, err := renameio.NewPendingFile(file, renameio.WithTempDir(filepath.Dir(file)), renameio.WithPermissions(0o666))
+	out, err := files.DraftBeside(file, 0o666)
 	if err != nil {
 		return result, fmt.Errorf("cannot write %s: %w", file, err)
 	}
-	defer func() { err = errors.Join(err, out.Cleanup()) }()
+	defer out.Discard()
 	start := time.Now()
 	o.Base, o.Costs = old.Manifest, func(costs []patch.Cost) { result.Dearest = costs }
 	o.Memory = patch.NewBudget(max(footprint.Memory()/4, patch.MakeMemory))
@@ -184,7 +184,7 @@ func makePatch(ctx context.Context, oldPath, newPath, file string, o patch.MakeO
 	if result.PatchBytes, err = out.Seek(0, io.SeekCurrent); err != nil {
 		return result, err
 	}
-	return result, out.CloseAtomicallyReplace()
+	return result, out.Commit(filepath.Base(file))
 }
 
 // inflateAnyImages makes an artifact the release that deploy would.

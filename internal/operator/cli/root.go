@@ -12,7 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lodestar/internal/node"
+	"lodestar/internal/node/program"
 	"lodestar/internal/platform/exit"
 )
 
@@ -71,7 +71,7 @@ func newRoot(term *terminal) *cobra.Command {
 	root := &cobra.Command{
 		Use:           "lodestar",
 		Short:         "Deploy and watch apps on remote clusters over store-and-forward links",
-		Version:       node.Version(),
+		Version:       program.Version(),
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
@@ -89,7 +89,9 @@ func newRoot(term *terminal) *cobra.Command {
 	for _, build := range labCommands {
 		lab.AddCommand(build(term))
 	}
-	root.AddCommand(lab)
+	if lab.HasSubCommands() {
+		root.AddCommand(lab)
+	}
 	addHelp(root)
 	return root
 }

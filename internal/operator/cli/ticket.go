@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"time"
 
@@ -183,4 +184,13 @@ func (t ticketing) make(rules signing.Rules, signer openKey, site siteRoll, name
 		members[slices.IndexFunc(members, func(m message.Member) bool { return m.Node == site.entry.Node })].Keys, err = ticket.Secret.SiteKeys()
 	}
 	return ticket, err
+}
+
+var keyName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._/-]{0,62}$`)
+
+func checkKeyName(name string) error {
+	if name != "" && !keyName.MatchString(name) {
+		return exit.BadInput.Errorf("--name must be up to 63 letters, digits, dots, dashes, slashes and underscores, and begin with a letter or digit")
+	}
+	return nil
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"lodestar/api"
-	"lodestar/internal/node"
+	"lodestar/internal/node/program"
 )
 
 func init() { register(newVersion) }
@@ -25,7 +25,7 @@ func newVersion(term *terminal) *cobra.Command {
 	command := &cobra.Command{Use: "version", Short: "Show this program's version, and the ground's if one is set", GroupID: groupTools, Args: cobra.NoArgs}
 	bindConnection(command)
 	command.RunE = func(cmd *cobra.Command, _ []string) error {
-		found := versions{Client: node.Version()}
+		found := versions{Client: program.Version()}
 		login, err := resolveCredentials(cmd)
 		if err == nil && login.Addr != "" {
 			found.Ground, err = groundVersion(cmd.Context(), login)

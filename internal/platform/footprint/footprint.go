@@ -1,4 +1,5 @@
-// Package footprint keeps the processes that share a machine with apps small.
+//go:build linux
+
 package footprint
 
 import (

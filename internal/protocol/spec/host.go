@@ -7,9 +7,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"lodestar/internal/platform/yamlfile"
 )
@@ -28,14 +27,18 @@ const DefaultGrace = 10 * time.Second
 // Period is the grace period in force.
 func (s Stop) Period() time.Duration { return cmp.Or(time.Duration(s.Grace), DefaultGrace) }
 
+// linuxSignals are in the order of their numbers. An app runs on Linux, whatever system reads its file.
+var linuxSignals = strings.Fields(`HUP INT QUIT ILL TRAP ABRT BUS FPE KILL USR1 SEGV USR2 PIPE ALRM TERM STKFLT
+	CHLD CONT STOP TSTP TTIN TTOU URG XCPU XFSZ VTALRM PROF WINCH IO PWR SYS`)
+
 // ParseSignal reads a signal as Docker does: SIGINT, int, 2 or SIGRTMIN+3.
-func ParseSignal(text string) (unix.Signal, error) {
+func ParseSignal(text string) (syscall.Signal, error) {
 	// The C libraries keep the two real-time signals below 34 for themselves.
 	const firstRealTime, lastRealTime = 34, 64
 	name := strings.TrimPrefix(strings.ToUpper(text), "SIG")
 	number, err := strconv.Atoi(name)
 	if err != nil {
-		number = int(unix.SignalNum("SIG" + name))
+		number = slices.Index(linuxSignals, name) + 1
 	}
 	for prefix, base := range map[string]int{"RTMIN": firstRealTime, "RTMAX": lastRealTime} {
 		if rest, ok := strings.CutPrefix(name, prefix); ok {
@@ -47,7 +50,7 @@ func ParseSignal(text string) (unix.Signal, error) {
 	if number < 1 || number > lastRealTime {
 		return 0, fmt.Errorf("expected a signal such as SIGINT, SIGQUIT or SIGRTMIN+3, not %q", text)
 	}
-	return unix.Signal(number), nil
+	return syscall.Signal(number), nil
 }
 
 // ContainerData is where a container finds its app's data directory.

@@ -10,7 +10,7 @@ import (
 	"time"
 	"unsafe"
 
-	"golang.org/x/sys/unix"
+	"lodestar/internal/platform/disk/files"
 )
 
 // Disk maps nameless temporary files. Its methods also take memory that is not its own, and a nil Disk.
@@ -31,20 +31,20 @@ type mappedFile struct {
 }
 
 func (d *Disk) mapFile(size int) (_ []byte, err error) {
-	file, err := os.CreateTemp(d.Dir, "lodestar-patch-")
+	file, err := files.Nameless(d.Dir, "lodestar-patch-")
 	if err != nil {
 		return nil, err
 	}
 	// A write to a mapping cannot return an error, so the space is claimed now.
-	if err := errors.Join(os.Remove(file.Name()), reserve(file, int64(size))); err != nil {
+	if err := reserve(file, int64(size)); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	data, err := unix.Mmap(int(file.Fd()), 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	data, err := mapShared(file, size)
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
 	// When memory is short, reading megabytes around each stray access would evict all that is useful.
-	_ = unix.Madvise(data, unix.MADV_RANDOM)
+	advise(data, atRandom)
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.files = append(d.files, mappedFile{file, data})
@@ -66,7 +66,7 @@ func (d *Disk) release() {
 	d.mu.RLock()
 	if time.Since(d.released) >= releaseEvery || mappedFileBytes() > Resident {
 		for _, f := range d.files {
-			_ = unix.Madvise(f.data, unix.MADV_DONTNEED)
+			advise(f.data, notNeeded)
 		}
 		d.released = time.Now()
 	}
@@ -224,6 +224,6 @@ func (w *Walk) advance(at int) {
 	}
 	w.from, w.to = at&^(page-1), from+2*step
 	if from < len(w.data) {
-		_ = unix.Madvise(w.data[from:min(w.to, len(w.data))], unix.MADV_WILLNEED)
+		advise(w.data[from:min(w.to, len(w.data))], soonNeeded)
 	}
 }

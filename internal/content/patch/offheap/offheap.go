@@ -10,8 +10,6 @@ import (
 	"fmt"
 	"sync"
 	"unsafe"
-
-	"golang.org/x/sys/unix"
 )
 
 // Arena owns allocations until Free. It is safe for concurrent use, and its zero value is ready.
@@ -32,7 +30,7 @@ func Make[T any](a *Arena, n int) []T {
 	if size < least {
 		return make([]T, n)
 	}
-	mapped, err := unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
+	mapped, err := mapMemory(size)
 	if err != nil {
 		panic(failure{fmt.Errorf("allocating %d bytes: %w", size, err)})
 	}
@@ -81,7 +79,7 @@ func (a *Arena) Free() {
 	defer a.mu.Unlock()
 	for _, mapped := range a.mapped {
 		a.Disk.forget(mapped)
-		if err := unix.Munmap(mapped); err != nil {
+		if err := unmap(mapped); err != nil {
 			panic("offheap: " + err.Error())
 		}
 	}

@@ -9,6 +9,8 @@ import (
 	"os"
 	"sort"
 	"sync"
+
+	"lodestar/internal/platform/disk/files"
 )
 
 // Blob is bytes that can be read at any offset, from any goroutine.
@@ -72,14 +74,11 @@ func (s *Store) reserve(n int) (int64, error) {
 		return -1, nil
 	}
 	if s.file == nil {
-		file, err := os.CreateTemp(s.dir, "lodestar-patch-")
+		file, err := files.Nameless(s.dir, "lodestar-patch-")
 		if err != nil {
 			return 0, err
 		}
 		s.file = file
-		if err := os.Remove(file.Name()); err != nil {
-			return 0, err
-		}
 	}
 	s.stored += int64(n)
 	return s.stored - int64(n), nil

@@ -2,26 +2,18 @@
 package files
 
 import (
+	"cmp"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
-
-	"github.com/google/renameio/v2"
 )
 
 // Block is the unit in which file systems allocate space.
 const Block = 4096
-
-// SyncDir makes the names in a directory durable.
-func SyncDir(dir string) error {
-	file, err := os.Open(dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
-}
 
 // MakeDir creates a private directory and its parents, durably.
 func MakeDir(dir string) error {
@@ -64,12 +56,30 @@ func CheckFormat(dir string, version int) error {
 // Draft is a file that takes its name only when it is whole and durable.
 type Draft struct{ *os.File }
 
-const draftPattern = ".draft-*"
+const draftPrefix = ".draft-"
 
 // NewDraft starts a file in dir. The caller must Discard it, even after Commit.
 func NewDraft(dir string) (Draft, error) {
-	file, err := os.CreateTemp(dir, draftPattern)
+	file, err := create(dir, draftPrefix+rand.Text(), 0o600)
 	return Draft{file}, err
+}
+
+// DraftBeside is NewDraft for a path that is in no store. The umask applies to its mode.
+func DraftBeside(path string, mode os.FileMode) (Draft, error) {
+	file, err := create(filepath.Dir(path), ".new-"+rand.Text(), mode)
+	return Draft{file}, err
+}
+
+// Nameless makes a file that goes when it is closed, or its process ends. "" is the system's temporary directory.
+func Nameless(dir, prefix string) (*os.File, error) {
+	file, err := create(cmp.Or(dir, os.TempDir()), prefix+rand.Text(), 0o600)
+	if err != nil {
+		return nil, err
+	}
+	if err := os.Remove(file.Name()); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
 }
 
 // Commit syncs the draft and names it, within its directory. After a failure
@@ -94,11 +104,18 @@ func (d Draft) Discard() {
 // Replace writes a file whole or not at all, with exactly that mode. Once it
 // returns, a power cut loses neither the file nor its name.
 func Replace(path string, data []byte, mode os.FileMode) error {
-	dir := filepath.Dir(path)
-	if err := renameio.WriteFile(path, data, mode, renameio.WithTempDir(dir), renameio.WithStaticPermissions(mode)); err != nil {
+	draft, err := DraftBeside(path, mode)
+	if err != nil {
 		return err
 	}
-	return SyncDir(dir)
+	defer draft.Discard()
+	if _, err := draft.Write(data); err != nil {
+		return err
+	}
+	if err := draft.Chmod(mode); err != nil {
+		return err
+	}
+	return draft.Commit(filepath.Base(path))
 }
 
 // IsFull reports whether an error comes of a full disk or a used-up quota.
@@ -112,7 +129,7 @@ func Names(dir string) ([]string, error) {
 	entries, err := os.ReadDir(dir)
 	var names []string
 	for _, entry := range entries {
-		if isDraft, _ := filepath.Match(draftPattern, entry.Name()); isDraft {
+		if strings.HasPrefix(entry.Name(), draftPrefix) {
 			_ = os.Remove(filepath.Join(dir, entry.Name()))
 		} else {
 			names = append(names, entry.Name())

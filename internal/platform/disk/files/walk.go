@@ -5,7 +5,6 @@ import (
 	"io/fs"
 	"os"
 	"path"
-	"syscall"
 )
 
 // Walk visits all that is under a root, parents first, and follows no link. Unlike
@@ -16,7 +15,7 @@ func Walk(root *os.Root, visit func(name string, info fs.FileInfo) error) error 
 }
 
 func walk(root *os.Root, name string, visit func(string, fs.FileInfo) error) error {
-	dir, err := root.OpenFile(name, os.O_RDONLY|syscall.O_DIRECTORY, 0)
+	dir, err := root.OpenFile(name, os.O_RDONLY|onlyDirectory, 0)
 	if os.IsNotExist(err) {
 		return nil
 	} else if err != nil {

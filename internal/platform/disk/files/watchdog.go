@@ -27,7 +27,7 @@ type Watchdog struct {
 // NewWatchdog watches the disk that holds a directory.
 func NewWatchdog(dir string) *Watchdog {
 	return &Watchdog{Patience: 8 * time.Second, Probe: func() {
-		if file, err := os.CreateTemp(dir, draftPattern); err == nil {
+		if file, err := os.CreateTemp(dir, draftPrefix); err == nil {
 			_ = os.Remove(file.Name())
 			_, _ = file.Write([]byte{0})
 			_, _ = file.Sync(), file.Close()

@@ -1,4 +1,5 @@
-package node
+// Package program says which build of Lodestar this is.
+package program
 
 import (
 	"runtime/debug"

@@ -1,4 +1,4 @@
-package node
+package program
 
 import (
 	"os"
@@ -25,7 +25,7 @@ func TestTheReleasesNumberIsItsLevelAndHeadsTheChangelog(t *testing.T) {
 	if !strings.HasPrefix(releaseNumber, strconv.Itoa(level.Top.Number())+".") {
 		t.Errorf("release %s has level %d", releaseNumber, level.Top.Number())
 	}
-	changelog, err := os.ReadFile("../../CHANGELOG.md")
+	changelog, err := os.ReadFile("../../../CHANGELOG.md")
 	if _, first, _ := strings.Cut(string(changelog), "\n## "); err != nil || !strings.HasPrefix(first, strings.TrimSuffix(releaseNumber, ".0")) {
 		t.Errorf("the changelog does not begin with %s: %v", releaseNumber, err)
 	}

@@ -1,0 +1,2 @@
+// Package footprint keeps the processes that share a machine with apps small.
+package footprint
