@@ -50,6 +50,12 @@ func TestADeployThatMetTwoFullDisksIsSavedOnceOneIsFreed(t *testing.T) {
 	}
 }
 
+func TestAnUploadThatBrokeOffKeepsNoDeployOut(t *testing.T) {
+	s := newTrio(t, 3)
+	s.leader().used, s.leader().unfinished = diskSize, diskSize
+	s.save(lt.Deploy(1, "a"))
+}
+
 // failingSource is a disk that gives errors.
 type failingSource struct{}
 

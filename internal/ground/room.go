@@ -31,13 +31,22 @@ func (g *Ground) checkRoom(submit ledger.Submit, coming int64, crowded func(), d
 		done(nil)
 		return
 	}
-	// Its patch may be as large again.
-	spare, _ := g.spare()
-	here := spare < 2*coming
-	if !here && g.spareElsewhere() > 2*coming || g.keeps(submission) {
+	if !lacksRoom(g, coming) && g.spareElsewhere() > 2*coming || g.keeps(submission) {
 		done(nil)
 		return
 	}
+	g.config.Depot.MakeRoom(submission.Uploads(), func() { judgeRoom(g, coming, crowded, done) })
+}
+
+// lacksRoom allows for a patch that is as large again.
+func lacksRoom(g *Ground, coming int64) bool {
+	spare, _ := g.spare()
+	return spare < 2*coming
+}
+
+// judgeRoom ends checkRoom, by what the others say now.
+func judgeRoom(g *Ground, coming int64, crowded func(), done func(error)) {
+	here := lacksRoom(g, coming)
 	var short []int
 	var others []api.Replica
 	if here {

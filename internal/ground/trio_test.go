@@ -45,6 +45,8 @@ type member struct {
 	full   bool
 	// used is the part of its disk that is taken.
 	used int64
+	// unfinished is the part of that which uploads have left.
+	unfinished int64
 	// keyVersion is the newest that it has from its next start.
 	keyVersion uint32
 	// edit changes its disk at its next start.
@@ -78,6 +80,11 @@ func (*member) Hurry()                                               {}
 func (*member) Cancel()                                              {}
 func (*member) Estimate(depot.Order, depot.Work) depot.Estimate      { return depot.Estimate{Bytes: 1} }
 func (m *member) Secure(id digest.Sum, done func(error))             { m.secure(id, done) }
+
+func (m *member) MakeRoom(_ []digest.Sum, done func()) {
+	m.used, m.unfinished = m.used-m.unfinished, 0
+	done()
+}
 
 func (m *member) Measure(_ digest.Sum, bases []digest.Sum, done func(depot.Measured, error)) {
 	measured := depot.Measured{Size: lt.Size, Added: make([]int64, len(bases)), Guesses: make([]int64, len(bases)), Largest: []depot.Cost{{Path: "model", Bytes: lt.Size}}}

@@ -268,6 +268,8 @@ type Ground interface {
 	Room() Room
 	// Disown ends the time for which an upload is kept, since no intent will name it.
 	Disown(release digest.Sum)
+	// MakeRoom has every replica free what the uploads that broke off have left, but for those of some releases.
+	MakeRoom(spared []digest.Sum, done func())
 	// Computer is this replica's.
 	Computer() Computer
 	// WatchBuilders says what each of some builders has, and again whenever that changes. It replaces the last call.

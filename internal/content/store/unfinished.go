@@ -3,6 +3,7 @@ package store
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"lodestar/internal/content/digest"
@@ -27,10 +28,11 @@ func (u Unfinished) Renew(id digest.Sum) {
 	_ = os.Chtimes(filepath.Join(u.dir, id.String()), time.Time{}, time.Now())
 }
 
-// Drop gives up the releases that were last kept or renewed before a time. It reports whether there were any, and whether any are left.
-func (u Unfinished) Drop(before time.Time) (dropped, left bool) {
+// Drop gives up the releases that were last kept or renewed before a time, but for some. It reports whether there were any, and whether any are left.
+func (u Unfinished) Drop(before time.Time, spared ...digest.Sum) (dropped, left bool) {
 	for _, path := range u.paths() {
-		if info, err := os.Stat(path); err == nil && !info.ModTime().Before(before) {
+		isSpared := slices.ContainsFunc(spared, func(id digest.Sum) bool { return id.String() == filepath.Base(path) })
+		if info, err := os.Stat(path); isSpared || err == nil && !info.ModTime().Before(before) {
 			left = true
 		} else if os.Remove(path) == nil {
 			dropped = true

@@ -44,7 +44,7 @@ type Server struct {
 	// Idle is how long an upload keeps its chunks without a request.
 	Idle time.Duration
 	// Admit, if set, may refuse an upload for the bytes that it would bring.
-	Admit func(lacking int64) error
+	Admit func(m *release.Manifest, lacking int64) error
 	// Peers, if set, gives the servers to which each large upload's chunks are passed on.
 	Peers func() []Client
 
@@ -63,6 +63,7 @@ type session struct {
 	lease    *store.Lease
 	expiry   *time.Timer
 	feeds    []*feed
+	activity
 }
 
 // NewServer puts chunks in chunks. It calls commit once a release's are all
@@ -117,7 +118,7 @@ func (s *Server) serveMissing(w http.ResponseWriter, r *http.Request, begin bool
 		return
 	}
 	if begin && s.Admit != nil {
-		if err := s.Admit(m.SizeAt(s.store.Missing(m))); err != nil {
+		if err := s.Admit(m, m.SizeAt(s.store.Missing(m))); err != nil {
 			http.Error(w, err.Error(), http.StatusInsufficientStorage)
 			return
 		}
@@ -167,10 +168,12 @@ func (s *Server) noteLacked(m *release.Manifest, missing []uint32) {
 func (s *Server) begin(m *release.Manifest) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.uploads[m.ID().String()] != nil {
+	if upload := s.uploads[m.ID().String()]; upload != nil {
+		upload.note(0)
 		return
 	}
 	upload := &session{manifest: m, lease: s.store.Lease()}
+	upload.note(0)
 	upload.expiry = time.AfterFunc(s.Idle, func() {
 		s.end(upload)
 		s.abandoned()
@@ -195,12 +198,18 @@ func (s *Server) withSession(serve func(*session, *http.Request) error) http.Han
 		upload := s.uploads[r.PathValue("id")]
 		if upload != nil {
 			upload.expiry.Reset(s.Idle)
+			upload.note(1)
 		}
 		s.mu.Unlock()
 		if upload == nil {
 			http.Error(w, "no such upload is in progress", http.StatusConflict)
 			return
 		}
+		defer func() {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			upload.note(-1)
+		}()
 		s.store.Unfinished.Renew(upload.manifest.ID())
 		switch err := serve(upload, r); {
 		case errors.Is(err, release.ErrMissing):

@@ -200,7 +200,7 @@ func TestChunksArePassedOnAndASlowPeerHoldsUpNothing(t *testing.T) {
 	thaw, asked := make(chan struct{}), make(chan int64, 1)
 	defer close(thaw)
 	frozen.before = func(*http.Request) error { <-thaw; return errors.New("it was frozen") }
-	full.server.Admit = func(lacking int64) error { asked <- lacking; return errors.New("it has no room") }
+	full.server.Admit = func(_ *release.Manifest, lacking int64) error { asked <- lacking; return errors.New("it has no room") }
 	g.server.Peers = func() []Client { return []Client{toFrozen, toQuick, toFull} }
 	m, source := sample(4 << 20)
 	if err := client.Send(t.Context(), m, source, nil); err != nil {

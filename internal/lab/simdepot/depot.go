@@ -29,6 +29,8 @@ func (c *Catalog) NewSite(machines int) *Site {
 
 // Depot is one process's depot, in any role.
 type Depot struct {
+	noLeftovers
+
 	*Catalog
 	site    *Site
 	process *world.Process

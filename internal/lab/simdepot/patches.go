@@ -152,8 +152,12 @@ func (d *Depot) Room() depot.Room {
 	return depot.Room{Free: 1 << 60}
 }
 
-// Disown implements depot.Ground. It is only asked of a disk that is short.
-func (d *Depot) Disown(digest.Sum) {}
+// noLeftovers is the part of depot.Ground that frees what uploads have left, which only a disk that is short is asked to.
+type noLeftovers struct{}
+
+func (noLeftovers) Disown(digest.Sum) {}
+
+func (noLeftovers) MakeRoom(_ []digest.Sum, done func()) { done() }
 
 func (d *Depot) useAll(ids []digest.Sum) (letGo func()) {
 	var uses []func()

@@ -12,6 +12,8 @@ import (
 // collectGarbage deletes nothing before the first Retain. Until then the node has not
 // said what it needs, and a release that only this depot holds could be lost.
 func (d *Depot) collectGarbage() {
+	d.collecting.Lock()
+	defer d.collecting.Unlock()
 	d.mu.Lock()
 	started, at := d.retained != nil, d.retainedAt
 	d.mu.Unlock()

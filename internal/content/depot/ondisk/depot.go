@@ -65,6 +65,7 @@ type Depot struct {
 	workers sync.WaitGroup
 
 	collect, audit signal
+	collecting     sync.Mutex
 	// garbage says that chunks of no release may be in the store.
 	garbage atomic.Bool
 	// sweepAgain follows a sweep that had to spare some. Each reads every manifest, so Retain does not hasten it.

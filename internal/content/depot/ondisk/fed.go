@@ -2,7 +2,6 @@ package ondisk
 
 import (
 	"errors"
-	"net/http"
 	"time"
 
 	"lodestar/internal/content/release"
@@ -25,15 +24,15 @@ func feedPeers(g *Ground) (peers []upload.Client) {
 }
 
 // fedUploads never takes the disk's reserve, and keeps no release. The ground has yet to decide whether there is room for that.
-func fedUploads(g *Ground) http.Handler {
+func fedUploads(g *Ground) *upload.Server {
 	refuse := func(*release.Manifest) error { return errors.New("a fed upload is never committed") }
 	uploads := upload.NewServer(g.store, refuse, func() { g.garbage.Store(true) })
 	uploads.Idle = fedIdle
-	uploads.Admit = func(lacking int64) error {
-		if room := g.Room(); room.Free-lacking < room.Reserve(release.MaxSize) {
+	uploads.Admit = func(m *release.Manifest, lacking int64) error {
+		if !g.fits(m, lacking, release.MaxSize) {
 			return errors.New("this replica's disk is nearly full")
 		}
 		return nil
 	}
-	return http.StripPrefix(fedPath, guardUploads(g, uploads))
+	return uploads
 }

@@ -26,7 +26,10 @@ type Ground struct {
 	*Depot
 	patches *patches
 	ahead   readAhead
-	uploads *upload.Server
+	// uploads are operators' own, and fed those that another replica passes on.
+	uploads, fed *upload.Server
+	// endStartLease stops sparing the chunks of no release that were here at the start.
+	endStartLease func()
 	// grace is depot.Grace, except for crates and in tests.
 	grace time.Duration
 	// uploaded has the timer that ends the hold on each new upload. Depot.mu guards it.
@@ -67,11 +70,20 @@ func openGround(config Config, grace time.Duration) (*Ground, error) {
 		return nil, errors.Join(err, d.Close())
 	}
 	g.uploads = upload.NewServer(d.store, g.commitUpload, func() { d.garbage.Store(true) })
-	g.uploads.Base = g.baseManifest
+	g.uploads.Base, g.fed = g.baseManifest, fedUploads(g)
+	g.uploads.Admit = func(m *release.Manifest, lacking int64) error {
+		g.fits(m, lacking, m.Size()) // An urgent one may take the reserve.
+		return nil
+	}
 	g.finder.Source, g.finder.Has = d.store, d.store.Has
 	// A restart may have come in the middle of an upload, or between Secure and its intent.
 	// Sparing all for a while keeps an intent from naming a release that was just collected.
-	time.AfterFunc(g.grace, d.store.Lease().Close)
+	lease := d.store.Lease()
+	g.endStartLease = sync.OnceFunc(func() {
+		lease.Close()
+		d.garbage.Store(true)
+	})
+	time.AfterFunc(g.grace, g.endStartLease)
 	g.keepAWhile(d.store.Known()...)
 	return g, nil
 }
@@ -109,7 +121,8 @@ func (g *Ground) OnSurplus(collect func()) {
 func (g *Ground) Handler() http.Handler {
 	mux := g.routes()
 	mux.Handle("POST /content/v1/copies/{id}", withID(g.serveCopy))
-	mux.Handle("POST "+fedPath+"/", fedUploads(g))
+	mux.Handle("POST "+fedPath+"/", http.StripPrefix(fedPath, guardUploads(g, g.fed)))
+	mux.HandleFunc("POST /content/v1/room", g.serveRoom)
 	mux.Handle("GET /content/v1/patches/{id}", withID(g.patches.serve))
 	return mux
 }
