@@ -223,6 +223,7 @@ To learn the design, begin with [custody](custody-by-state.md), [scheduling](sch
 - [Reading every package](the-read.md)
 - [The measurements that the long manual held](measurements.md)
 - [Figures that the manual no longer gives](earlier-figures.md)
+- [The fields that 3.0 and 3.1 added](fields-of-level-3.md)
 
 ## Bugs
 - [Every bug, by subject](bugs/README.md)

@@ -61,3 +61,26 @@ The first guess was one hot spot. The profile is flat: links 25%, the checks of 
 | Keep the sweep away from any real deadline | Chosen |
 
 The page now shows a sweep of the size that people use, untested. `TestDrawnSeedsKeepThePromises` already played seeds 1 to 8 under the race detector, and `TestASweepCountsItsSeedsAndTheirFaults` checks the command and what it prints. Neither has a deadline. The page's last block still plays one seed twice, so its cost too follows the generator. The whole page now takes 26 s under the race detector.
+
+## The third pass: 72,000 words to 55,000
+With 4.0's features the manual had 72,000 words, and a glossary of 87 terms. Most fixes had added their case to a page, so a rule and its rarest exception had the same weight. Commit 04c390cd has that text. Each page was written again, and each sentence of the old one was one of these:
+
+| Kind | Example | What became of it |
+|---|---|---|
+| A task, a rule, or a limit that a user can meet | A group has up to 32 apps | Kept, once |
+| Said elsewhere too | The limits of `fetch`, the plan's grammar and the rules of `--prune` were all in `--help` as well | Cut |
+| A fix, told as a rule | "A rollout keeps its old port from other apps until it has succeeded" | Cut. It is what a user expects anyway, and its test keeps it true |
+| The inside of a feature | Which patches a replica checks for a builder; the thresholds of overload | Cut. The feature's entry here, or the comment at the constant, has it |
+| What differs below level 4 | A chart may not set one of the app's variables | Said only in the changelog, since it ends with the upgrade |
+| A figure of an earlier release, or a stopped run | 2.0 against 3.0 | [Moved here](earlier-figures.md) |
+| A field that 3.0 skips | A floor's `Attended` | [Moved here](fields-of-level-3.md) |
+
+The promises and their limits lost nothing. The glossary kept the 35 words that more than one feature uses. A word of one feature is defined on its page, and the internal ones in the map of the code.
+
+**The first fleet.** A fleet of ships needed the page on installing, with its relay and plan, and three more. The new page has bearers and tickets alone. Three orders were tried on loopback, once each, from the deploy until two sites had run it in waves:
+
+| Order | Seconds | Verdict |
+|---|--:|---|
+| `init` writes the ground and the sites, and each directory is copied | 3.3 | Later sites would need other steps than the first |
+| `init` writes both, and the sites join by ticket | 33, and the two trials | A site that `init` wrote may have run before, so it asks the ground first, after 30 s |
+| `init` writes the ground, and the sites come by `fleet apply` and ticket | 2.2 | Chosen |
