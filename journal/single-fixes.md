@@ -56,6 +56,25 @@ The changelog has one line for each family of fixes. These are the lines that th
 
 - Under systemd, an upgrade that ran out of memory on trial was tried for ever, since the unit stopped with it. Every unit now has `OOMPolicy=continue`.
 
+### The changelog's longer list
+
+- **Reinstalls.** At level 4, a node that is reinstalled from an older package does nothing but repeat its upgrade. It loads no dump over data, and passes no freeze.
+- **Going back.** Rollbacks, cancellations and healing no longer go back past a release that runs, such as one on probation, or one that was staged and fell due on their way. Reverts keep to `maxUnavailable` and to machines' offers.
+- **Lost disks.** A site takes all that the ground knew, raises `data-lost` if it was put back, and repeats no scheduled run. A frozen leader is no longer taken for a site that went back. A probation's fallback is sent again.
+- **Overrides.** The third of three controllers no longer crashes after one, and a hold that was lifted since does not return. A job keeps its schedule after a clock that was a little fast.
+- **Canaries.** A release that keeps exiting no longer opens a wave or passes a probation because one exit met a restart of its agent.
+- **Load.** A busy leader is no longer taken for deaf and replaced. An exit status survives a full disk.
+- **Commits.** What a commit does, and what `wait --change` answers, no longer depend on when reports arrive.
+- **Files.** Code starts only on the Files of its own commit, or those that were deployed for it. `apply` takes a commit that puts both back. Reverted code gets none that were replaced before their verdict. Status says which an app keeps, also while it lacks a machine.
+- **Releases.** No release's file has a hard link from another's, which ONNX refused.
+- **Outboxes and restores.** A file that had to wait displaces no newer one, and boxes work on NFS. A restore keeps off a late disk without root too, and a power cut just before one starts no replica empty.
+- **Freezes and holds.** A cancellation does not pass a freeze on an earlier deploy's leave, and a restored replica waits for a hold.
+- **Links.** A piece that is lost with the ground's leader is sent again in a minute. A trunk that loses a burst of datagrams repeats them within seconds, where it could idle for minutes. A link that left the plan works when it returns. A site behind a relay of its own misses no window that its release fits. A standby pays for no other bearer's use of its proxy. A relay's restart, lost disk or briefly full disk costs a transfer seconds, where it cost up to two minutes. An idle link takes a new patch at once.
+- **Kubernetes.** A revert takes back a filled `env`, a running hook is not replaced, and a frozen machine overwrites no newer object.
+- **Sign-on.** A revoked operator cannot return with an earlier ID token, and a mistyped issuer is refused. Groups are read from UserInfo too, and PKCE is used where it is required.
+- **Status, the audit log and the console.** Roll back reinstalls no removed app, `wait` includes standbys, forecasts count what a cluster has of other apps, and the crew is told of a failed disk. A crew's command that is repeated through an election acts once. No alert is dropped because its receiver refuses many.
+- **The package.** `needrestart` restarts no node, and a removal leaves the units enabled.
+
 ## 3.0
 
 - A `restart` of an app that is below its floor is answered with that reason, and no longer waits for good (seed 21000453).
