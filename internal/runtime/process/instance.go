@@ -129,6 +129,10 @@ func (in *instance) start() error {
 	r.Recall(launch.App, launch.Spec)
 	cmd := shim.Command(launch.ID)
 	forward.Hand(cmd, ports)
+	if plan.Kind == shim.Container && in.request.Timeout != 0 {
+		shim.MakeFirst(cmd)
+		in.request.IsFirst = true
+	}
 	if in.shim, err = shim.Start(cmd, plan.Start); err != nil {
 		return err
 	}
@@ -242,6 +246,9 @@ func (in *instance) attend() (exited bool) {
 			if pid == 0 {
 				r.emit(agent.Event{ID: in.Instance.ID, Ending: true})
 				return
+			}
+			if in.request.IsFirst { // the number means nothing here
+				pid = in.Shim
 			}
 			in.PID, in.Birth = pid, birth(pid)
 			r.Warn("cannot record an instance's process", in.save())

@@ -66,6 +66,20 @@ func TestWhatAHookSendsJustBeforeItEndsArrives(t *testing.T) {
 	}
 }
 
+func TestAScheduledRunReachesAService(t *testing.T) {
+	r := newRig(t)
+	db := r.serveDB()
+	run := usingDB(hook("run", `setsid -w bash -c 'echo saved >/dev/tcp/${LODESTAR_SERVICE_DB/://}'`), db)
+	run.Spec.Schedule, run.Spec.Hooks.Timeout = "* * * * *", spec.Duration(time.Hour)
+	r.Start(run)
+	if exit := r.awaitExit("run"); exit.Problem != "" {
+		t.Fatalf("%+v", exit)
+	}
+	if got := string(must(io.ReadAll(must(db.Accept())))); got != "saved\n" {
+		t.Errorf("got %q", got)
+	}
+}
+
 func TestADrainWaitsForTheLastClient(t *testing.T) {
 	t.Parallel()
 	r, instance := newRig(t), script("drained", "exec sleep 600")

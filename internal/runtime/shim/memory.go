@@ -20,9 +20,11 @@ var heap struct {
 	collected uint64
 }
 
-// collect collects the garbage, if there may be enough. Every loop of a shim calls it.
+// collect collects the garbage, if there may be enough. Every loop of a shim calls it, and none waits for spawn or for another's call.
 func collect() {
-	heap.Lock()
+	if !heap.TryLock() {
+		return
+	}
 	defer heap.Unlock()
 	heap.allocated[0].Name = "/gc/heap/allocs:bytes"
 	metrics.Read(heap.allocated[:])

@@ -93,6 +93,8 @@ type Request struct {
 	Guarded string
 	// Self is the agent's user, for a shim that was started with FreezeMounts.
 	Self *User
+	// IsFirst is set for a shim that was started with MakeFirst. The numbers in its News are those of its namespace.
+	IsFirst bool
 }
 
 // User is who a command runs as.

@@ -35,6 +35,7 @@ type tree struct {
 	launching bool
 	outcome   Outcome
 	overLimit bool
+	tied      tethers
 	mounts    lateMounts
 	// lateMount is where a disk came, if the command was killed for that.
 	lateMount string
@@ -52,10 +53,12 @@ func (t *tree) attend(first int, exits, stops <-chan os.Signal) {
 		t.started(first)
 	}
 	var measure, timeout, follow <-chan time.Time
-	tied := tethers{}
 	if t.Timeout != 0 {
-		timeout, follow = time.After(t.Timeout), time.Tick(groupPoll)
-		tied.add(first)
+		timeout = time.After(t.Timeout)
+	}
+	if t.needsTethers() {
+		follow = time.Tick(groupPoll)
+		t.tied.add(first)
 	}
 	if t.Memory != 0 && t.Cgroup == "" {
 		measure = time.Tick(memoryPoll)
@@ -71,7 +74,7 @@ func (t *tree) attend(first int, exits, stops <-chan os.Signal) {
 		case <-exits:
 		case <-again:
 		case <-follow:
-			tied.follow()
+			t.tied.follow()
 		case <-stops:
 			t.outcome.Interrupted = t.outcome.Interrupted || t.killAt.IsZero()
 			t.stop()
