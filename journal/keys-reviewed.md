@@ -25,7 +25,7 @@ Findings 1 to 3 gave more than 3.1 did, and were mended before the feature was m
 | 10 | The manual said that a stolen ground cannot send an earlier signed build. A node has no date to compare until its first upgrade at level 4. It also left out that such a ground can deploy a command which prints an app's secrets | Reading | The manual is mended. **Both remain possible** |
 | 11 | A ground that is restored on new computers, after a revocation there, needs each replica approved. Neither the steps nor the alert said so | A run | Both are mended |
 | 12 | Hellos prove nothing of their sender. One useless hello stops a node taking any for 0.1 s, so a stream of them can keep a hop from mending. The answers to strangers' datagrams are charged to the bearer that those name | Reading only | **Open** |
-| 13 | After a restore on new computers from before a rotation, secrets stayed suspended although both clusters had reported | 2 of 6 such restores, 26 and 40 s after the reports. It was not waited out | **Open, and not traced.** `keys resume` ended it |
+| 13 | After a restore on new computers from before a rotation, secrets stayed suspended although both clusters had reported | 2 of 6 such restores, 26 and 40 s after the reports. It was not waited out | Mended: the sites gave back slices that were signed with a key which the ground had since replaced, and it awaited their proof though its charter had all that they said (`TestARestoredGroundAwaitsNoProofOfWhatItsCharterHas`). 3 of 14 such restores before, and 0 of 14 after |
 
 ## What held
 - **Signatures are kept apart.** A statement is in SSH's format with its own namespace, and names its fleet and site. A box is bound to the fleet, the site and the key in it. No way was found to pass one use of a key off as another.

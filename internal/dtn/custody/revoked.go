@@ -64,13 +64,14 @@ func (n *Node) returnRevocations() {
 }
 
 // checkRevocations takes up the returned slices that the ground's key has signed. The others wait, since
-// a backup may name an earlier key than they were signed with, until the fleet is applied.
+// a backup may name an earlier key than they were signed with, until the fleet is applied. One that adds nothing
+// to the charter needs no proof, and would have none once its key had been replaced.
 func (n *Node) checkRevocations() {
-	before := n.revoked
+	before, awaited := n.revoked, len(n.governor.unchecked)
 	for _, site := range slices.Sorted(maps.Keys(n.governor.unchecked)) {
 		returned := slices.DeleteFunc(n.governor.unchecked[site], func(signed []byte) bool {
 			revoked, _ := revokedIn(signed)
-			if n.revoked.Covers(revoked) {
+			if n.revoked.With(n.fleet.Charter.Revoked()).Covers(revoked) {
 				return true
 			}
 			notice, err := message.Verify(signed, n.config.Trust)
@@ -85,7 +86,7 @@ func (n *Node) checkRevocations() {
 			delete(n.governor.unchecked, site)
 		}
 	}
-	if !before.Covers(n.revoked) {
+	if !before.Covers(n.revoked) || awaited > 0 && len(n.governor.unchecked) == 0 {
 		n.onRevoked()
 	}
 }

@@ -50,6 +50,28 @@ func TestARestoredGroundTakesNoRevocationThatItNeverSigned(t *testing.T) {
 	}
 }
 
+func TestARestoredGroundAwaitsNoProofOfWhatItsCharterHas(t *testing.T) {
+	t.Parallel()
+	const stolen contact.Node = 11
+	net := newNetwork(t, ample, twoBranches(minutesADay))
+	net.runUntil(20)
+	restored, told := net.nodes[ground], false
+	unproven := net.nodes[2].flood.SignOnce(message.Slot{Kind: message.KindMembers, From: ground, To: 2}, wire.Encode(message.MemberSlice{Retired: []contact.Node{stolen}}))
+	net.nodes[2].revocations = [][]byte{unproven}
+	restored.AskForRevocations(7)
+	if net.runUntil(90); restored.HasAllRevocations() {
+		t.Fatal("it has all, with a revocation that is neither proven nor in its charter")
+	}
+	restored.OnRevoked(func() { told = told || restored.HasAllRevocations() })
+	net.recharter(func(c *message.Charter) {
+		*c, _ = c.Without(net.fleet, stolen)
+		c.Retired = []contact.Node{stolen}
+	})
+	if net.runUntil(91); !told {
+		t.Errorf("it still awaits %d sites' proofs", len(restored.governor.unchecked))
+	}
+}
+
 func TestEachSiteAnswersEachRestoredGroundsQuestionAfresh(t *testing.T) {
 	t.Parallel()
 	net := newNetwork(t, ample, twoBranches(minutesADay))
