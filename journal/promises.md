@@ -140,9 +140,9 @@ From the changelog and the manual.
 | P96 | A stateful replica starts without its data only on a person's word, or with the alert `data-lost` | Rule `loss-is-told`. `TestNoReplicaStartsOnOtherDataOrEmptyWithoutAWord` |
 | P97 | It waits for that word only after a disk was lost, and either decision ends the wait | Rule `doubt-has-cause`. The profile `homes`. `TestEveryDoubtCanBeEndedByEitherDecision` |
 | P98 | After a cluster has lost its disks, an old disk lifts no hold and repeats no restart | Rule `hold-outlasts-lost-disks`. `TestAnOldDiskWithUnreportedControlsLiftsNoLaterHold`, `TestAnOldDiskRepeatsNoRestartAfterEveryDiskWasLost` |
-| P99 | A site that is put back from images says so, and catches up | `TestASiteThatIsPutBackBeginsAnEpochSaysSoAndRunsNoHookAgain` |
+| P99 | A site that is put back from images says so, and catches up | Rules `going-back-is-told`, `site-comes-back` in `rewinds`. `TestASiteThatIsPutBackBeginsAnEpochSaysSoAndRunsNoHookAgain` |
 | P100 | Retiring lost keepers ends the wait for them | `TestRetiringLostKeepersFromTheGroundEndsTheWait` |
-| P101 | A canary that is down, crashing or failing its runs opens no wave | Rule `failing-job-opens-no-wave`. `TestAnUnhealthyCanaryHaltsTheWavesWhateverIsTolerated`, `TestACanaryThatKeepsRelapsingHasNoTicketWhileItIsUp` |
+| P101 | A canary that is down, crashing or failing its runs opens no wave | Rules `failing-job-opens-no-wave`, `crashing-canary-opens-no-wave`. `TestAnUnhealthyCanaryHaltsTheWavesWhateverIsTolerated`, `TestACanaryThatKeepsRelapsingHasNoTicketWhileItIsUp` |
 | P102 | The last good release replaces a broken instance behind a stuck upgrade | `TestTheLastGoodReleaseReplacesWhatADisplacedUpgradeBroke` |
 | P103 | Going back does not wait out `minHealthy` for each replica | `TestGoingBackDoesNotWaitOutMinHealthyBetweenReplicas` |
 | P104 | Nothing starts without the address of what it `needs`, and an address outlasts its agent's restart | Rule `need-has-an-address`. `TestNothingStartsWithoutTheAddressOfWhatItNeeds`, `TestAnAddressOutlastsItsAgentsRestart` |
@@ -217,3 +217,28 @@ From the changelog and the manual.
 | P706 | An overloaded replica answers `unavailable` with `Retry-After`, and saves nothing that it turns away | Rules `overload-says-when`, `overload-tells-true` |
 | P707 | Urgent submissions, rollbacks and pauses always pass it, and the commands ask again | Rules `urgent-is-admitted`, `command-asks-again` |
 | P708 | A slow disk delays only large releases | Rules `urgent-is-saved-promptly`, `urgent-passes`, `ground-answers`, `files-whole`, `converges` in `heavy` |
+
+## Older programs, losses, commits, repeating plans and samples
+
+| | Promise | Checked by |
+|---|---|---|
+| P800 | At level 4, a node that is reinstalled from the package of 2.0, 3.0 or 3.1 starts no app until it has repeated its upgrade. Its site then works again | Rules `older-program-only-upgrades`, `nothing-is-stranded`, `site-comes-back` in `released` |
+| P801 | No site is said to have gone back unless one of its disks did | Rule `went-back-has-cause` |
+| P802 | A generation whose outcome was lost is `unknown`, never `superseded` | Rule `unreported-is-unknown` |
+| P803 | Nothing is added to a change later, and what it leaves running does not depend on when reports arrive | Rules `change-is-fixed`, `commit-runs-whatever-the-delay` |
+| P804 | An app that a commit only takes along runs no hook again | Rule `repeat-runs-no-hook` |
+| P805 | A plan that repeats has its passes in every period, and a metered link keeps to them | Rule `passes-repeat` |
+| P806 | Samples keep to their budget, take no metered link, and all come when they are asked for | Rules `samples-keep-their-budget`, `logbook-takes-no-metered-link`, `detail-comes-when-asked` |
+
+## Promised by the manual, and judged by no rule
+
+| | Promise | Checked by |
+|---|---|---|
+| P810 | A probation's fallback is kept, by a newer generation and through the loss of every disk | `TestANewerGenerationInheritsTheFallback`, `TestAClusterThatLosesItsDisksOnProbationIsSentItsFallback` |
+| P811 | No app of a group begins before the others have arrived | `TestAfterALossAMemberStillWaitsForItsGroupToArrive` |
+| P812 | A full outbox takes no more, and drops nothing | `TestAFullOutboxDropsNothingAndIsEmptiedByCarriedMedia` |
+| P813 | A revocation outlasts a restore, and a stolen ground makes no member and opens no secret | `TestSitesKeepRevocationsAndGiveThemBackToARestoredGround`, `TestAStolenGroundMakesNoMemberOfASitesLAN`, `TestAStolenGroundIsHandedNoKeyThatOpensSecrets` |
+| P814 | On a carrier, urgent work passes other sites', no site starves, and a small budget brings whole releases | `TestUrgentAndSmallWorkPassOtherSitesOnACarrier`, `TestBulkGoesOnWhileOtherSitesFillItsCarrier`, `TestACarriersBudgetIsKeptThroughFaultsAndGoesToWholeReleases` |
+| P815 | One signature covers each cluster's own values, and no mixture of them | `TestOneSignedFileGivesEachClusterItsOwnValues`, `TestATreeCoversEachClustersValuesAndNoMixture` |
+| P816 | A Compose file converts whole | `TestTheExampleStackConvertsWholeWithASecretForEachShip` |
+| P817 | A patch's parts outlive the ground's leader | `TestLostPartsAreSentAgainThoughLeadersKeepChanging` |

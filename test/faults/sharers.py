@@ -7,6 +7,7 @@ from fleet import SPEED, Harness, every_pid, proc, signal_all, until
 
 WORD, MISREAD = b' word777 ', b' word776 '
 EVERY, OPEN = 1500, 300  # fleet seconds: the sites' windows
+FEWEST = 6  # patches that builders must make, for a run to have tried them
 VAULT = {'machines': {'vault': 'yes'}}
 
 
@@ -15,11 +16,16 @@ def prose(r):
     return ' '.join(f'word{int(r.paretovariate(.3)) % 1000}' for _ in range(120_000)).encode() + WORD
 
 
+def revised(r, text):
+    """With a new byte in each of its chunks. An upgrade is priced by those, and a replica keeps one that seems brief."""
+    return b''.join(r.choice([b'a', b'b', b'c']) + text[at:at + 4000] for at in range(0, len(text), 4000))
+
+
 def writer(f, app, cluster, spec):
     """Deploys as each window closes, since a patch that has to wait anyway gets the strong coder."""
     r, parts = random.Random(f'{f.seed} {app}'), []
     while not f.stop.wait((OPEN / SPEED - (time.time() - f.zero)) % (EVERY / SPEED) + r.uniform(0, 2)):
-        parts, urgent = [*parts[-1:], prose(r)], int((time.time() - f.zero) * SPEED // EVERY) % 3 == 1  # all writers at once, or the replicas would make them
+        parts, urgent = [*(revised(r, part) for part in parts[-2:]), prose(r)], int((time.time() - f.zero) * SPEED // EVERY) % 3 == 1  # all writers at once, or the replicas would make them
         deploy(f, r, app, [cluster], *['--priority', 'urgent'] * urgent, blob=b''.join(parts), hook=None, spec=spec, about={'hurried': urgent})
 
 
@@ -57,9 +63,10 @@ def at_work(node):
     return ticks() - before >= 2
 
 
-def builder_faults(f):
+def builder_faults(f, kinds):
+    """Each strikes a builder that is at work, or with `leader` the replica that leads just then."""
     r = random.Random(f'{f.seed} builder faults')
-    for kind in faults.deck(f, r, 'builders', ['wrong', 'wrong', 'kill', 'freeze', 'empty']):
+    for kind in faults.deck(f, r, 'builders', kinds):
         node = until(lambda: f.stop.is_set() or next(filter(at_work, r.sample(f.of('builder'), len(f.of('builder')))), None), 600, 0)
         if f.stop.is_set():
             return
@@ -67,6 +74,9 @@ def builder_faults(f):
             with faults.fault(f, kind, node):
                 for pid in node.programs():
                     misread(f, pid, 'wrong-builder')
+        elif kind == 'leader':
+            faults.strike(f, r, next((n for n in f.of('ground') if n.health().get('leading')), f.of('ground')[0]), 'kill', 1)
+            until(lambda: faults.ground_is_whole(f), 30)
         else:
             faults.strike(f, r, node, kind, r.uniform(1, 8))
         f.stop.wait(r.uniform(3, 12))
@@ -97,7 +107,9 @@ def decoders(f, barred):
 def read_logs(f):
     """Records who made and checked each patch, and each patch that a site could not apply."""
     made = [dict(re.findall(r'(\w+)="?([^\s"]*)', line)) for node in f.of('ground') for line in node.log.read_text(errors='replace').splitlines() if 'built a patch' in line]
-    if not any(patch['checker'] for patch in made):
+    if (by_builders := sum(bool(patch['builder']) for patch in made)) < FEWEST:
+        raise Harness(f'builders made only {by_builders} patches')
+    if len(f.of('builder')) > 2 and not any(patch['checker'] for patch in made):  # of two, one is mostly in doubt after a fault
         raise Harness('no builder checked the patch of another')
     for patch in made:
         f.log('patch', release=patch['release'][:12], builder=patch['builder'], checker=patch['checker'])
