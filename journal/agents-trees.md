@@ -33,7 +33,7 @@ The prototype trusted inodes and ctimes for an hour after writing. Here every st
 - A shared mapping can change a file with no new ctime. So nothing is sealed beside an instance that could write there. Read leases would show that exactly, at an `open` for each file; they were not needed.
 - A start uses the seal up, so a crash is always followed by a full read.
 
-What is weaker: a fault beneath the file system is looked for up to two minutes before the start, where it was two seconds. Any design that moves the read ahead has that. The old second read mostly came from the page cache.
+What was weaker, [until each start read its bytes again](bugs/start-trusts-an-old-check.md): a fault beneath the file system is looked for up to two minutes before the start, where it was two seconds. Any design that moves the read ahead has that. The old second read mostly came from the page cache.
 
 ## Images
 | Option | Verdict |

@@ -168,6 +168,7 @@ func (n *native) Plan(launch Launch) (Plan, error) {
 	start := func(cmd *exec.Cmd) error {
 		var files unix.Stat_t
 		if runAs != agentsOwn && unix.Stat(launch.Files, &files) == nil && int(files.Gid) != runAs.gid { // it was laid out for the app's other user
+			n.Forget(launch.Files)
 			if err := n.install(launch.Release, launch.Files, runAs); err != nil {
 				return err
 			}

@@ -145,7 +145,7 @@ func (r *Runtime) supervise(in *instance) {
 
 // Precheck implements agent.Prechecker.
 func (r *Runtime) Precheck(app string, release digest.Sum) {
-	if r.Refresh(r.ReleaseFor(app, release)) {
+	if !r.IsSealed(r.ReleaseFor(app, release)) {
 		r.Prepare(app, release, func(error) {}) // the check before the start meets any error again
 	}
 }

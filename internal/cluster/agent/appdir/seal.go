@@ -1,17 +1,16 @@
 package appdir
 
 import (
+	"slices"
 	"sync"
 	"time"
 )
 
-// Each start has a full check of its own, which reads every byte. That can come ahead of the
-// replica's turn, since the checks that follow it need only see that nothing has changed since.
+// A full check compares every byte with its release. Once one has passed, a quicker sum of the same bytes stands for it.
+// Each start has a reading of its own, since a disk's own fault changes no ctime, and nothing shows that a page has been read in again.
 const (
-	// sealLife is how long, in wall time, a full check may come before its start.
-	sealLife = 2 * time.Minute
-	// uncachedLife is that time if any of the bytes have left the kernel's cache. A disk's own fault changes no ctime.
-	uncachedLife = 2 * time.Second
+	// readingLife is how long, in wall time, it is enough that no ctime has changed since the bytes were read.
+	readingLife = 2 * time.Second
 	// clockTick is the longest that two changes can share a ctime, where that has fractions of a second.
 	clockTick = 10 * time.Millisecond
 )
@@ -41,19 +40,16 @@ type use struct {
 	access Access
 }
 
-// seal is a directory's stamp from before a full check. made is zero until that has passed.
+// seal is what a directory held just before a full check. It is zero until that has passed.
 type seal struct {
 	stamp
-	made time.Time
+	contents uint64
+	// read is when those contents were last found there. It is zero once an instance has started on them.
+	read time.Time
 }
 
-func (s seal) hasExpired(dir string) bool {
-	age := time.Since(s.made)
-	return age >= sealLife || age >= uncachedLife && !isCached(dir)
-}
-
-// Check calls full, unless that has lately passed for a release's directory, or one of its Parts, and
-// nothing has changed there since it began. So a full that mends anything has to pass once more. It is called off the loop.
+// Check calls full, unless that has passed for a release's directory, or one of its Parts, and nothing has
+// changed there since it began. So a full that mends anything has to pass once more. It is called off the loop.
 func (s *Tree) Check(dir string, full func() error) error {
 	s.seals.mu.Lock()
 	if s.seals.byDir[dir] == nil {
@@ -64,19 +60,29 @@ func (s *Tree) Check(dir string, full func() error) error {
 	byModes, privileged := s.seals.users[use{dir, ByModes}] > 0, s.seals.users[use{dir, Privileged}] > 0
 	s.seals.mu.Unlock()
 
-	found, unstamped := stampOf(dir)
+	found, _, unstamped := stampOf(dir, false)
 	// A process that has mapped a file for writing can change it with no new ctime.
 	sealable := unstamped == nil && found.precise && !privileged && (!byModes || !found.writable)
-	if !sealable || old.stamp != found || old.hasExpired(dir) {
-		s.seals.set(current, seal{})
-		if sealable {
-			time.Sleep(clockTick)
-		}
-		if err := full(); err != nil || !sealable {
+	if sealable && old.stamp == found && time.Since(old.read) < readingLife {
+		return nil
+	}
+	s.seals.set(current, seal{})
+	if !sealable {
+		return full()
+	}
+	if old.stamp != found {
+		time.Sleep(clockTick)
+	}
+	_, contents, unread := stampOf(dir, true)
+	if unread != nil {
+		return full()
+	}
+	if old.stamp != found || old.contents != contents {
+		if err := full(); err != nil {
 			return err
 		}
-		s.seals.set(current, seal{found, time.Now()})
 	}
+	s.seals.set(current, seal{found, contents, time.Now()})
 	return nil
 }
 
@@ -87,7 +93,7 @@ func (s *seals) set(current *seal, next seal) {
 	*current = next
 }
 
-// Use notes an instance that runs from a release's directory, until end is called. It uses up the last full check.
+// Use notes an instance that runs from a release's directory, until end is called. It uses up the last reading.
 func (s *Tree) Use(dir string, access Access) (end func()) {
 	add := func(n int) {
 		s.seals.mu.Lock()
@@ -98,32 +104,33 @@ func (s *Tree) Use(dir string, access Access) (end func()) {
 		}
 	}
 	add(1)
-	s.unseal(dir, 0)
+	parts := s.partsOf(dir)
+	s.seals.mu.Lock()
+	defer s.seals.mu.Unlock()
+	for _, part := range parts {
+		if old := s.seals.byDir[part]; old != nil { // a check that is under way keeps the old one, and so seals nothing
+			s.seals.byDir[part] = &seal{stamp: old.stamp, contents: old.contents}
+		}
+	}
 	return func() { add(-1) }
 }
 
-// Refresh reports whether a release's directory needs a full check before a start that is
-// near. One that might not last until then is dropped, so that the next Check makes another.
-func (s *Tree) Refresh(dir string) (needed bool) { return s.unseal(dir, sealLife/2) }
-
-// unseal drops the seals that are of some age, or still being made, and reports whether a release then lacks any.
-func (s *Tree) unseal(dir string, age time.Duration) (lacks bool) {
-	dirs := []string{dir}
-	if s.Parts != nil {
-		dirs = s.Parts(dir)
-	}
+// IsSealed reports whether a release's directory has passed a full check, so that the next may be quick.
+func (s *Tree) IsSealed(dir string) bool {
+	parts := s.partsOf(dir)
 	s.seals.mu.Lock()
 	defer s.seals.mu.Unlock()
-	for _, dir := range dirs {
-		if old := s.seals.byDir[dir]; old == nil || time.Since(old.made) >= age {
-			delete(s.seals.byDir, dir)
-			lacks = true
-		}
-	}
-	return lacks
+	return !slices.ContainsFunc(parts, func(part string) bool { return s.seals.byDir[part] == nil || !s.seals.byDir[part].precise })
 }
 
-// Forget drops the seal of a directory that is being deleted.
+func (s *Tree) partsOf(dir string) []string {
+	if s.Parts != nil {
+		return s.Parts(dir)
+	}
+	return []string{dir}
+}
+
+// Forget drops the seal of a directory that is being deleted, or is to have another owner.
 func (s *Tree) Forget(dir string) {
 	s.seals.mu.Lock()
 	defer s.seals.mu.Unlock()

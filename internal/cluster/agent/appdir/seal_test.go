@@ -8,6 +8,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"lodestar/internal/platform/loop/looptest"
 )
 
@@ -80,14 +82,8 @@ func TestAChangeIsFoundAnywhereInALargeDirectory(t *testing.T) {
 	}
 }
 
-func TestAFullCheckServesOneStartSoonAfterIt(t *testing.T) {
+func TestAFullCheckStandsOnlyIfItSawWhatIsThere(t *testing.T) {
 	for name, then := range map[string]func(sealed){
-		"an instance has started": func(s sealed) { s.Use(s.dir, ReadOnly)() },
-		"it is old":               func(sealed) { time.Sleep(sealLife) },
-		"it is half as old, and a turn is near": func(s sealed) {
-			time.Sleep(sealLife / 2)
-			s.Refresh(s.dir)
-		},
 		"it failed": func(s sealed) {
 			s.Forget(s.dir)
 			_ = s.Check(s.dir, func() error { return os.ErrInvalid })
@@ -124,17 +120,52 @@ func TestAFullCheckServesOneStartSoonAfterIt(t *testing.T) {
 	}
 }
 
-func TestWhatWouldBeReadFromTheDiskIsCheckedAgain(t *testing.T) {
-	s := newSealed(t)
-	later := func() bool {
+// rot returns a way to change a file's bytes as a disk's own fault does: in the kernel's cache, and with no new ctime.
+func (s sealed) rot(name string, size int) (flip func(at int)) {
+	file, err := os.OpenFile(s.dir+name, os.O_RDWR, 0)
+	s.do(err, file.Truncate(int64(size)))
+	defer file.Close()
+	mapped, err := unix.Mmap(int(file.Fd()), 0, size, unix.PROT_WRITE, unix.MAP_SHARED)
+	s.do(err)
+	s.t.Cleanup(func() { s.do(unix.Munmap(mapped)) })
+	return func(at int) {
+		mapped[at]++ // only the first write to a page sets the ctime
 		s.readsAll()
-		s.seals.byDir[s.dir].made = time.Now().Add(-uncachedLife)
-		return s.readsAll()
+		mapped[at]++
 	}
-	if later() {
-		t.Error("bytes in the cache were read again")
+}
+
+func TestDamageInTheKernelsCacheIsFoundBeforeAStart(t *testing.T) {
+	const size = 2*spanBytes + 1
+	for name, then := range map[string]func(sealed){
+		"the reading is old":      func(sealed) { time.Sleep(readingLife) },
+		"an instance has started": func(s sealed) { s.Use(s.dir, ReadOnly)() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				s := newSealed(t)
+				small, large := s.rot("/top", 5), s.rot("/lib/file", size)
+				small(4)
+				if then(s); !s.readsAll() {
+					t.Error("a small file's damage passed")
+				}
+				for _, at := range []int{0, spanBytes - 1, spanBytes, size - 1} {
+					large(at)
+					if then(s); !s.readsAll() {
+						t.Errorf("damage at byte %d passed", at)
+					}
+				}
+			})
+		})
 	}
-	if s.do(os.Truncate(s.dir+"/lib/file", 64<<20)); !later() { // no cache has a hole that was never read
-		t.Error("bytes on the disk passed unread")
-	}
+}
+
+func TestBytesThatAreFoundAgainNeedNoFullCheck(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newSealed(t)
+		s.Use(s.dir, ByModes)()
+		if time.Sleep(time.Hour); !s.IsSealed(s.dir) || s.readsAll() {
+			t.Error("it was checked in full")
+		}
+	})
 }

@@ -8,6 +8,7 @@ import (
 	"os"
 	"runtime"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
@@ -33,14 +34,18 @@ type stamper struct {
 	group errgroup.Group
 	mu    sync.Mutex
 	stamp
+	// contents sums the bytes too, if reads is set.
+	reads    bool
+	contents atomic.Uint64
 }
 
 // stampOf leaves out the top's own mode and times, which its runtime sets again after each check.
-func stampOf(dir string) (stamp, error) {
-	s := &stamper{}
+// With reads, it also gives a sum of every byte, at a fraction of the cost of a full check.
+func stampOf(dir string, reads bool) (_ stamp, contents uint64, _ error) {
+	s := &stamper{reads: reads}
 	s.group.SetLimit(min(8, runtime.GOMAXPROCS(0)))
 	err := cmp.Or(s.visit(unix.AT_FDCWD, dir), s.group.Wait())
-	return s.stamp, err
+	return s.stamp, s.contents.Load(), err
 }
 
 // share does some work on another goroutine if one is free, and else on this one.
@@ -87,10 +92,10 @@ func (s *stamper) list(fd int, name string) error {
 
 func (s *stamper) look(dir int, parent uint64, names []string) error {
 	type row struct {
-		name        string
-		parent, ino uint64
-		mode, uid   uint32
-		size, ctime int64
+		name           string
+		parent, ino    uint64
+		mode, uid, gid uint32
+		size, ctime    int64
 	}
 	var found stamp
 	for _, name := range names {
@@ -98,8 +103,13 @@ func (s *stamper) look(dir int, parent uint64, names []string) error {
 		if err := unix.Fstatat(dir, name, &stat, unix.AT_SYMLINK_NOFOLLOW); err != nil {
 			return err
 		}
-		found.sum += maphash.Comparable(stampSeed, row{name, parent, stat.Ino, stat.Mode, stat.Uid, stat.Size, stat.Ctim.Nano()})
+		found.sum += maphash.Comparable(stampSeed, row{name, parent, stat.Ino, stat.Mode, stat.Uid, stat.Gid, stat.Size, stat.Ctim.Nano()})
 		found.precise = found.precise || stat.Ctim.Nsec != 0
+		if s.reads {
+			if err := s.read(dir, name, &stat); err != nil {
+				return err
+			}
+		}
 		switch stat.Mode & unix.S_IFMT {
 		case unix.S_IFREG:
 			found.writable = found.writable || stat.Uid != 0 || stat.Mode&0o022 != 0
