@@ -66,6 +66,9 @@ A new site's controllers need the marker that founds their group. Without it the
 With it, a site that really has lost them could run a hook twice. A ticket cannot know which it serves. It founds only if the ground had never heard the site, for 90 days, and once for each place, which `join` notes in the file.
 A copy that is used in those days after a total loss still needs `--again`.
 
+That was tried on real processes: a site ran two generations with hooks, lost every disk, and joined from an unmarked copy. Whether the wipe came at once after the report or 20 s later, no hook ran again, the app returned, and `cluster-went-back` was raised. So only a hook whose end the ground has not heard of can repeat, as after an image is put back.
+The one default that ends it is never to found. Every new site's first hook would then be barred, since it was sent before the ground heard the site, unless the ground held it for a round trip. Over a one-way link it would never run.
+
 ## Numbers
 The leader numbers a machine that asks with a ticket. Letting the site raise its own count of machines was not built: the next charter's count would retire that machine, with its data.
 

@@ -52,6 +52,16 @@ An answer for an older program names no change of the controls. With the real ch
 
 **Not done: the hook of a deploy that was never sent.** A mark that is committed before the first hand-off would not pass the case. Its link opens, and takes the intent, half a minute before the wiped site asks. The proof needs the time of that hand-off and the age of each keeper's session, and belongs in the keepers' model first.
 
+We then measured what each design could save. A build of f032825f printed when each intent was first signed for a link, when each site drew its request's nonce, and which unreported generations each answer barred. Of 300 seeds from 73100001, 107 barred some:
+
+| The generation was first sent | Barred | What could free it |
+|---|--:|---|
+| Before the site began to ask | 423 | Nothing: it may have run |
+| After that, and before the ground heard | 201 | The request's age, against the age of the hand-off. A ground that was paused reads the second as too short, and the hook could then run twice |
+| Never | 81 | A mark, with no clock |
+
+So the mark frees one in nine, and not the case on real processes, which is of the second kind. Kept in the leader's memory, it is lost with each leader. Committed, it puts one more write before every delivery, 40,000 of them in a release to all, and a new rule among those about which release runs. The miss is on the safe side: by default the deploy fails with an unknown hook, and deploying again runs it. We kept the row.
+
 ## Fresh seeds
 
 With all of this, two of the 500 seeds from 84700000 fail. Both fail on 3.1 too, and are saved as known issues.
