@@ -48,7 +48,7 @@ type Event struct {
 	Time  time.Time  `json:"time"`
 	Since *time.Time `json:"since,omitempty"`
 	Count int        `json:"count"`
-	Kind  string     `json:"kind" doc:"exit, out-of-memory, unhealthy, healthy, outage, run, run-failed, machine-down, machine-up, crew, duty, warning, generation or gap. More may be added"`
+	Kind  string     `json:"kind" doc:"exit, out-of-memory, unhealthy, healthy, outage, run, run-failed, machine-down, machine-up, crew, duty, warning, printed, unsent, generation or gap. More may be added"`
 	// Sources are the first few nodes that it concerns, such as machine/3.
 	Sources    []string `json:"sources,omitempty"`
 	App        string   `json:"app,omitempty"`

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
 )
 
 // OneOff asks clusters to do something once. It travels like an intent, and no
@@ -35,7 +36,14 @@ type OneOff struct {
 	BreakFreeze bool `json:"breakFreeze,omitempty" cbor:"430,keyasint,omitempty"`
 	// SwitchedOff is for retire. Without it, the stateful replicas of a machine that is out of reach do not move.
 	SwitchedOff bool `json:"switchedOff,omitempty" cbor:"620,keyasint,omitempty"`
+	// Match, SinceSeconds and UntilSeconds choose among the lines of logs, from level 4. The times count back from when it is saved.
+	Match        string `json:"match,omitempty" cbor:"625,keyasint,omitempty" doc:"A regular expression, in RE2's syntax"`
+	SinceSeconds int64  `json:"sinceSeconds,omitempty" cbor:"626,keyasint,omitempty" minimum:"0" maximum:"315360000"`
+	UntilSeconds int64  `json:"untilSeconds,omitempty" cbor:"627,keyasint,omitempty" minimum:"0" maximum:"315360000"`
 }
+
+// Searches reports whether it chooses among the lines of logs.
+func (o OneOff) Searches() bool { return o.Match != "" || o.SinceSeconds != 0 || o.UntilSeconds != 0 }
 
 var oneOffActions = []message.Action{message.ReadLogs, message.Restart, message.Drain, message.Retire, message.Enlist, message.Fetch, message.Adopt, message.Discard}
 
@@ -76,6 +84,13 @@ func (o OneOff) Message() (message.Request, *Error) {
 		return request, Errorf(Invalid, "the path must lie within the app's data directory, and be relative to it, such as dump.sql, or be in a container's volume, such as /data/flows.json")
 	case o.Budget < 0 || o.Budget > message.MaxLogBudget:
 		return request, Errorf(Invalid, "a cluster sends at most %d bytes of logs for one request", message.MaxLogBudget)
+	case o.Searches() && request.Action != message.ReadLogs:
+		return request, Errorf(Invalid, "only logs takes a pattern or a time")
+	case o.SinceSeconds != 0 && o.SinceSeconds <= o.UntilSeconds:
+		return request, Errorf(Invalid, "the span must begin longer ago than it ends")
+	}
+	if _, err := spec.ParsePattern(o.Match); err != nil {
+		return request, Errorf(Invalid, "%v", err)
 	}
 	return request, nil
 }

@@ -11,6 +11,7 @@ import (
 type (
 	AppDocument    = spec.AppFile
 	AppHealth      = spec.Health
+	AppLogs        = spec.Logs
 	AppMetrics     = spec.Metrics
 	AppRollout     = spec.Rollout
 	Box            = spec.Box

@@ -190,6 +190,8 @@ From the changelog and the manual.
 |---|---|---|
 | P201 | Each exit in the logbook happened, on that machine, and is there once | Rule `logbook-is-true` |
 | P202 | Up to the time that it calls complete, each replica's logbook has every exit, or shows a gap. What the ground loses is sent again | Rules `logbook-is-complete`, `logbook-catches-up` |
+| P625 | The lines that an app's file asks for come unasked, with no part of a secret, and none is counted twice | Rules `lines-come-home`, `lines-are-masked`, `lines-are-counted-once` |
+| P626 | A noisy app's lines take at most half of the site's budget for them, whoever leads | Rule `lines-keep-their-budget` |
 | P203 | What is sent ahead cannot be read on the cluster until it is deployed there | Rule `ahead-is-unreadable` |
 | P204 | It takes no promised quota and no paid link | Rules `ahead-takes-no-quota`, `ahead-takes-no-bearer` |
 | P590 | A build that is sent ahead never runs, and cannot be read, on a cluster that it was not deployed to | Rules `build-is-unreadable`, `build-never-runs` |

@@ -195,9 +195,23 @@ func (d *controls) read(e *oneOff, a *tracked) {
 	}
 	for _, s := range slots {
 		e.owing = append(e.owing, s.Machine)
-		c.send(s.Machine, order.ToAgent{Read: &order.Read{Request: e.ID, App: a.Name, Hook: e.Hook, Limit: budget / len(slots)}})
+		c.send(s.Machine, order.ToAgent{Read: &order.Read{Request: e.ID, App: a.Name, Hook: e.Hook, Limit: budget / len(slots), Search: searchOf(e.Search, c.now())}})
 	}
 	c.loop.After(c.wall(readWait), func() { d.finish(e, fmt.Sprintf("machines %v did not answer", e.owing)) })
+}
+
+func searchOf(asked *message.Search, now int64) *order.Search {
+	if asked == nil {
+		return nil
+	}
+	search := &order.Search{Pattern: asked.Pattern}
+	if asked.From != 0 {
+		search.Oldest = time.Duration(max(1, now-asked.From)) * time.Second
+	}
+	if asked.To != 0 {
+		search.Newest = time.Duration(now-asked.To) * time.Second
+	}
+	return search
 }
 
 func (d *controls) hear(machine int, tail order.Tail) {

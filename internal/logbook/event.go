@@ -31,9 +31,15 @@ const (
 	Crew          Kind = "crew"
 	Duty          Kind = "duty"
 	Warning       Kind = "warning"
+	// Printed is a line that its app's file asks for, and Unsent stands for such lines that were only counted. Both are from level 4.
+	Printed Kind = "printed"
+	Unsent  Kind = "unsent"
 	// Gap stands for events that were dropped.
 	Gap Kind = "gap"
 )
+
+// OfLines reports whether an app can have as many such events as it likes. They give way to all others.
+func (k Kind) OfLines() bool { return k == Printed || k == Unsent }
 
 // Bounds on one event, in bytes.
 const (
@@ -60,6 +66,8 @@ type Event struct {
 	Tail []byte `cbor:"10,keyasint,omitempty"`
 	// Request is the ground's that led to it, if any. Each leader that is given that may note it.
 	Request uint64 `cbor:"820,keyasint,omitempty"`
+	// Count is how many lines it stands for, or 0 if that is unknown.
+	Count int `cbor:"625,keyasint,omitempty"`
 }
 
 // Clip cuts a text to some bytes, and makes it UTF-8.

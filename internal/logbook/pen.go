@@ -42,6 +42,10 @@ func (p *Pen) Note(event Event) {
 	if p.epoch == 0 {
 		p.epoch, p.allowances = p.loop.Rand().Uint64()>>16|1, map[[2]string]*allowance{}
 	}
+	if event.Kind.OfLines() { // they have their own bounds, and must leave the app's allowance to its exits
+		p.sign(event)
+		return
+	}
 	subject, now := [2]string{event.Source, event.App}, p.loop.Elapsed()
 	if p.allowances[subject] == nil {
 		p.allowances[subject] = &allowance{}

@@ -336,9 +336,14 @@ func (h *handler) Receive(peer lan.Peer, data []byte) {
 }
 
 func (a *Agent) read(asker lan.Peer, read order.Read) {
-	tailWithFailure(a.runtime(a.slot(read.App).Runtime), read, func(text []byte, dropped int64) {
+	answer := func(text []byte, dropped int64) {
 		a.config.Net.Send(asker, lan.Agents, order.Encode(order.FromAgent{Tail: &order.Tail{Request: read.Request, Text: text, Dropped: dropped}}))
-	})
+	}
+	if s := a.slot(read.App); read.Search != nil {
+		search(s, read, answer)
+	} else {
+		tailWithFailure(a.runtime(s.Runtime), read, answer)
+	}
 }
 
 func (a *Agent) greet(controller int, hello order.Hello) {

@@ -118,6 +118,7 @@ type slot struct {
 	// scraping is set during a sample of its metrics. unsampled counts the latest that found none.
 	scraping  bool
 	unsampled int
+	follower  *follower
 
 	stepping bool
 	// edited is set when stored may have changed. told is the last status sent.
@@ -167,6 +168,7 @@ func (s *slot) changed() {
 		s.stepWithdrawal()
 		s.stepConfirmation()
 		s.stepMetering()
+		followLines(s)
 		s.agent.retain()
 		s.publish()
 	})

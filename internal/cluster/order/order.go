@@ -8,6 +8,7 @@ package order
 import (
 	"cmp"
 	"fmt"
+	"time"
 
 	"lodestar/internal/content/digest"
 	"lodestar/internal/logbook"
@@ -54,7 +55,7 @@ func NewVersion(release digest.Sum, app spec.App, restart uint64) *Version {
 	instance.Replicas, instance.Rollout, instance.Hooks = 0, spec.Rollout{}, spec.Hooks{}
 	instance.Machines, instance.Needs, instance.Discover, instance.Team = nil, nil, nil, ""
 	instance.OnSilence, instance.Derived.Foreign, instance.Signature = "", 0, nil
-	instance.Metrics = spec.Metrics{}
+	instance.Metrics, instance.Logs = spec.Metrics{}, spec.Logs{}
 	instance.Lacks, instance.Stamp, instance.Derived.HasClaims = nil, spec.Stamp{}, false
 	id := digest.Of(wire.Encode([]any{release, instance, restart})).Short()
 	return &Version{ID: id, Release: release, Spec: app, Restart: restart}
@@ -109,6 +110,15 @@ type Read struct {
 	App     string `cbor:"2,keyasint"`
 	Hook    bool   `cbor:"3,keyasint,omitempty"`
 	Limit   int    `cbor:"4,keyasint"`
+	// Search, from level 4, chooses among the lines.
+	Search *Search `cbor:"625,keyasint,omitzero"`
+}
+
+// Search has ages, since a machine's clock may be set otherwise than its leader's. An Oldest of 0 is any.
+type Search struct {
+	Pattern string        `cbor:"1,keyasint,omitempty"`
+	Oldest  time.Duration `cbor:"2,keyasint,omitempty"`
+	Newest  time.Duration `cbor:"3,keyasint,omitempty"`
 }
 
 // Tail answers a Read.

@@ -74,11 +74,25 @@ func Events(kv disk.Reader, questions []Question) []api.Logbook {
 		for i := 0; q.Veil != nil && i < len(shown); i++ {
 			shown[i].Text = q.Veil(shown[i].Text)
 		}
-		cut := max(0, len(shown)-mostShown/len(questions))
-		book.Events, book.Earlier = shown[cut:], cut > 0 || !all
+		book.Events = newest(shown, mostShown/len(questions))
+		book.Earlier = len(book.Events) < len(shown) || !all
 		books = append(books, book)
 	}
 	return books
+}
+
+// newest leaves out the oldest events, and first those of apps' lines, as long as they are more than a quarter.
+func newest(shown []api.Event, most int) []api.Event {
+	ofLines := func(e api.Event) bool { return logbook.Kind(e.Kind).OfLines() }
+	others := len(slices.DeleteFunc(slices.Clone(shown), ofLines))
+	excess := len(shown) - others - max(most-others, most/4)
+	kept := slices.DeleteFunc(slices.Clone(shown), func(e api.Event) bool {
+		if ofLines(e) {
+			excess--
+		}
+		return ofLines(e) && excess >= 0
+	})
+	return kept[max(0, len(kept)-most):]
 }
 
 // read gives the latest events that are wanted, each once.
@@ -88,9 +102,9 @@ func (q Question) read(kv disk.Reader, most int) (events []logbook.Event, all bo
 		epoch, number uint64
 		kind          logbook.Kind
 	}
-	seen := map[identity]bool{}
+	seen, lines := map[identity]bool{}, 0
 	for page := range shelf.Between(kv, q.Site, logbook.Events, q.From, q.To) {
-		if len(events) >= most {
+		if len(events)-min(lines, most) >= most {
 			return events, false
 		}
 		onPage, err := page.Events()
@@ -112,11 +126,16 @@ func (q Question) read(kv disk.Reader, most int) (events []logbook.Event, all bo
 				event.Epoch, event.Number = 0, event.Request
 			}
 			if id := (identity{event.Epoch, event.Number, event.Kind}); q.wants(event) && !seen[id] {
-				seen[id], events = true, append(events, event)
+				if event.Kind.OfLines() {
+					lines++
+				}
+				if !event.Kind.OfLines() || lines <= most { // apps' lines have as much room again, and take no other's
+					seen[id], events = true, append(events, event)
+				}
 			}
 		}
 	}
-	return events, true
+	return events, lines <= most
 }
 
 // lastKnown is the time of a site's last sample before some time, or else of its first event. It is 0 for a site that was new then.
@@ -189,8 +208,15 @@ func group(events []logbook.Event, each bool) []api.Event {
 	for _, e := range events {
 		text, repeats := describe(e, each)
 		like := likeness{e.Kind, e.App, text, e.Generation}
+		if e.Kind == logbook.Printed {
+			like.text = logbook.Shape(text)
+		}
+		begun := e.Time
+		if e.Kind.OfLines() {
+			begun = cmp.Or(e.Since, e.Time)
+		}
 		at, seen := latest[like]
-		if !seen || each || !repeats || e.Time-shown[at].Time.Unix() > repeatGap {
+		if !seen || each || !repeats || begun-shown[at].Time.Unix() > repeatGap {
 			at, shown = len(shown), append(shown, api.Event{Kind: string(e.Kind), App: e.App, Generation: e.Generation, Text: text})
 			latest[like] = at
 			if e.Since != 0 {
@@ -200,7 +226,7 @@ func group(events []logbook.Event, each bool) []api.Event {
 			shown[at].Since = new(shown[at].Time)
 		}
 		s := &shown[at]
-		s.Time, s.Count, s.Tail = api.Unix(e.Time), s.Count+1, string(e.Tail)
+		s.Time, s.Count, s.Text, s.Tail = api.Unix(e.Time), s.Count+max(1, e.Count), text, string(e.Tail)
 		if e.Source != "" && len(s.Sources) < mostSources && !slices.Contains(s.Sources, e.Source) {
 			s.Sources = append(s.Sources, e.Source)
 		}
@@ -214,6 +240,10 @@ func describe(e logbook.Event, each bool) (text string, repeats bool) {
 	switch e.Kind {
 	case logbook.Exit:
 		return "exited: " + e.Text, true
+	case logbook.Printed:
+		return "printed: " + e.Text, true
+	case logbook.Unsent:
+		return "lines were not sent, since " + e.Text, true
 	case logbook.Unhealthy:
 		return "unhealthy: " + e.Text, true
 	case logbook.Healthy:

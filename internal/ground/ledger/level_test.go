@@ -113,3 +113,16 @@ func TestALedgerThatHasLostARaiseRemovesNoUpgrade(t *testing.T) {
 		}
 	}
 }
+
+func TestASearchOfLogsIsRefusedUntilItsSiteIsRaised(t *testing.T) {
+	t.Parallel()
+	d, deploy := lt.NewAt(level.Previous), lt.Deploy(1, "a")
+	d.Submit(deploy)
+	search := ledger.Command{Caller: &lt.Admin, Ask: &api.OneOff{Action: "logs", App: deploy.App, Targets: deploy.Targets, Match: "error"}}
+	if refusal := d.Do(search).Refusal; refusal == nil || !strings.Contains(refusal.Message, "a pattern or a time needs level 4") {
+		t.Fatal(refusal)
+	}
+	if refusal := raiseAll(d); refusal != nil || d.Do(search).Refusal != nil {
+		t.Fatalf("after the raise (%v): %v", refusal, d.Do(search).Refusal)
+	}
+}

@@ -47,7 +47,7 @@ func (u *update) ask() Result {
 		return Result{Refusal: refusal}
 	}
 	request.ID = max(u.meta.OneOffs, u.meta.RestoreBoundary) + 1
-	request.MayRun = mayStillRun(*u.Ask, request)
+	request.MayRun, request.Search = mayStillRun(*u.Ask, request), searchOf(*u.Ask, u.Time)
 	u.meta.OneOffs = request.ID
 	u.saveMeta()
 	u.put(oneOffPrefix+newestFirst(request.ID), OneOff{Request: request, By: u.Caller.Name, Saved: u.Time, Clusters: clusters})
@@ -88,7 +88,7 @@ func (u *update) oneOffTargets(request message.Request) (clusters []string, refu
 	if request.Action == message.Fetch {
 		return clusters, cmp.Or(checkFetchesVolumes(u, request, clusters), checkFetch(u, clusters))
 	}
-	return clusters, nil
+	return clusters, checkSearches(u, clusters)
 }
 
 func (u *update) reply() {
@@ -106,6 +106,21 @@ func (u *update) answer(site *Site, answer message.Answer) {
 	noteRetirement(site, answer.ID)
 	site.OneOffs = slices.DeleteFunc(site.OneOffs, func(r message.Request) bool { return r.ID == answer.ID })
 	u.storeSite(site, !wasFetch)
+}
+
+// searchOf fixes a request's times, so that the way to the cluster does not move them.
+func searchOf(asked api.OneOff, now int64) *message.Search {
+	if !asked.Searches() {
+		return nil
+	}
+	search := &message.Search{Pattern: asked.Match}
+	if asked.SinceSeconds != 0 {
+		search.From = now - asked.SinceSeconds
+	}
+	if asked.UntilSeconds != 0 {
+		search.To = now - asked.UntilSeconds
+	}
+	return search
 }
 
 // mayStillRun is a request's MayRun.

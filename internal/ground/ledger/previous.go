@@ -178,3 +178,13 @@ func checkFetchesVolumes(u *update, request message.Request, clusters []string) 
 	}
 	return nil
 }
+
+// checkSearches refuses a pattern or a time, which release 3.1 would skip, and answer with the end of the log.
+func checkSearches(u *update, clusters []string) *api.Error {
+	for _, name := range clusters {
+		if has := u.fleet.Level(name); u.Ask.Searches() && has < level.Fourth {
+			return api.Errorf(api.Conflict, "a pattern or a time needs level %v, and %s has level %v; upgrade it, and run `lodestar levels raise %[2]s`", level.Fourth, name, has)
+		}
+	}
+	return nil
+}

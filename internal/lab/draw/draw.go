@@ -93,6 +93,7 @@ func New(seed uint64) (*Case, error) {
 	drawSamples(c)
 	drawOwnValues(c)
 	drawComposeKeys(c)
+	drawErrors(c)
 	if err := drawBearers(c); err != nil {
 		return nil, err
 	}

@@ -109,6 +109,7 @@ func SpecOf(deploy *usage.Given) (app spec.App, secrets spec.Secrets) {
 		secrets = spec.Secrets{play.SecretEnv: play.Secret(deploy.App, deploy.Version)}
 	}
 	addComposeKeys(&app, s)
+	keepErrors(&app, s)
 	return app, secrets
 }
 
@@ -136,6 +137,7 @@ func (r *runtime) startCommanded(in *instance) {
 		}
 	}
 	r.giveModel(in)
+	r.beginPrintout(in)
 	in.process.Data, in.process.Found = r.useDirectory(in.App)
 }
 

@@ -240,6 +240,10 @@ func (c *commander) attemptOf(given *usage.Given, id string) attempt {
 	}
 	oneOff := api.OneOff{Action: string(given.Verb), Targets: targets, App: given.App, RequestID: id, BreakFreeze: given.BreakFreeze, SwitchedOff: given.SwitchedOff}
 	switch given.Verb {
+	case usage.Logs:
+		if given.Searches {
+			oneOff.Match, oneOff.SinceSeconds = errorPattern, 3600
+		}
 	case usage.Fetch:
 		oneOff.Path = "50000"
 	case usage.Drain, usage.Retire, usage.Enlist:

@@ -64,6 +64,7 @@ func (r *run) checkLogbook(book api.Logbook) {
 		}
 		untold = slices.Delete(untold, at, at+1)
 	}
+	r.checkLines(book, whole, broke)
 	if whole && len(untold) > 0 && world.Epoch.Add(untold[0].at+time.Minute).Before(*book.CompleteTo) {
 		broke(" is complete to %v, but lacks the exit of %s at %.0f s", book.CompleteTo, untold[0].subject, untold[0].at.Seconds())
 	}

@@ -33,6 +33,7 @@ type runtime struct {
 	machine   int
 	events    func(agent.Event)
 	instances []*instance
+	printouts []printout
 }
 
 type instance struct {

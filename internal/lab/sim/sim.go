@@ -120,7 +120,8 @@ type Outcome struct {
 
 // run is one simulation.
 type run struct {
-	crashes []crash
+	crashes   []crash
+	printouts []printout
 	// tampered is set if the script harms or replaces nodes in ways that are not among the faults.
 	tampered bool
 	*fleet

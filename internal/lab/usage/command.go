@@ -98,6 +98,8 @@ type Command struct {
 	Clusters []string `json:",omitempty"`
 	Crew     bool     `json:",omitempty"`
 	Machine  int      `json:",omitempty"`
+	// Searches gives a Logs a pattern and a time.
+	Searches bool `json:",omitempty"`
 	// SwitchedOff is said of a machine that is retired.
 	SwitchedOff bool `json:",omitempty"`
 
@@ -185,6 +187,8 @@ type Settings struct {
 	Override   Override `json:",omitzero"`
 	// Own gives each cluster its own value of the Secret, and but for a chart a file of its own.
 	Own bool `json:",omitempty"`
+	// Errors has its error lines sent in the logbook, unless it is a chart.
+	Errors bool `json:",omitempty"`
 	// Composed gives a Container what a converted Compose project has.
 	Composed bool `json:",omitempty"`
 	// Window confines its rollouts to WindowLength in each WindowPeriod.

@@ -100,6 +100,7 @@ type Binder struct {
 	disks  disks
 	detail detail
 	hours  hours
+	lines  linesBudget
 	sender
 }
 
@@ -127,6 +128,7 @@ type ack struct {
 func New(config Config) *Binder {
 	b := &Binder{config: config, loop: config.Loop, samples: logbook.Series{}, machines: map[int]*machine{}, disks: disks{}}
 	b.eventful[0], b.detail = map[[2]string]bool{}, detail{seen: map[[2]string]bool{}, nodes: map[string]bool{}}
+	b.lines.unsent = map[string]*logbook.Event{}
 	b.Pen = logbook.NewPen(b.loop, b.now, b.addOwn)
 	b.eventsDue, b.samplesDue, b.sending = loop.NewAlarm(b.loop, b.bindEvents), loop.NewAlarm(b.loop, b.bindAll), loop.NewAlarm(b.loop, b.send)
 	b.joining = loop.NewAlarm(b.loop, b.noteBlank)
@@ -156,6 +158,10 @@ func (b *Binder) Take(index int, entry logbook.Entry) {
 		b.machines[index] = &machine{}
 	}
 	m := b.machines[index]
+	if entry.Event != nil && !b.admits(*entry.Event) {
+		m.seq = entry.Seq // the next binding acknowledges it
+		return
+	}
 	open := &m.open[1]
 	if entry.Event != nil {
 		open = &m.open[0]
@@ -171,7 +177,7 @@ func (b *Binder) Take(index int, entry logbook.Entry) {
 
 func (b *Binder) addEvent(event logbook.Event) {
 	b.events = append(b.events, event)
-	if event.Kind != logbook.Run && event.Kind != logbook.Warning {
+	if event.Kind != logbook.Run && event.Kind != logbook.Warning && !event.Kind.OfLines() {
 		b.eventful[0][[2]string{event.Source, event.App}], b.eventful[0][[2]string{event.Source, ""}] = true, true
 	}
 	if event.Kind == logbook.MachineDown || event.Kind == logbook.MachineUp || event.Kind == logbook.Run {
@@ -250,7 +256,7 @@ func (b *Binder) bindSamples() {
 		}
 	}
 	var nearIDs []logbook.ID
-	if pages := near.Pages(); !withholds || b.detail.affords(pages, b.loop.Elapsed()) {
+	if pages := near.Pages(); !withholds || b.affordsNear(pages) {
 		maps.DeleteFunc(b.samples, func(key logbook.Key, _ []logbook.Sample) bool { return near[key] != nil })
 		nearIDs, _ = b.shelve(logbook.Near, pages)
 	}

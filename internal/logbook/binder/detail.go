@@ -1,6 +1,7 @@
 package binder
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -15,6 +16,8 @@ const (
 	// A day's budget is so many bytes for the site, and for each node that it has sampled. A day's may be saved up.
 	nearForSite, nearForNode = 32 << 10, 1 << 10
 	day                      = 24 * time.Hour
+	// A new leader works out what is spent from the pages of so many days.
+	recalledDays = 30
 	// mostAsked spans are remembered. The ground asks again for one that has yet to end.
 	mostAsked = 16
 )
@@ -26,7 +29,7 @@ type detail struct {
 	// seen has each source and app that this process has sampled, and nodes each source.
 	seen  map[[2]string]bool
 	nodes map[string]bool
-	// refilled is when the budget will be whole again.
+	// refilled is when the budget will be whole again, since 1970. It is 0 until a new leader has read its shelf.
 	refilled time.Duration
 }
 
@@ -41,14 +44,28 @@ func (d *detail) isNew(key logbook.Key) (subject [2]string, fresh bool) {
 	return subject, fresh
 }
 
-// affords takes some pages out of the budget, unless that is spent.
-func (d *detail) affords(pages []logbook.Page, now time.Duration) bool {
+// affordsNear takes some pages out of the budget, unless that is spent.
+func (b *Binder) affordsNear(pages []logbook.Page) bool {
+	d, now := &b.detail, time.Duration(b.now())*time.Second
+	if d.refilled == 0 { // otherwise each new leader would begin with a day's
+		earlier := slices.Collect(shelf.Between(b.config.KV, b.config.Link.Self(), logbook.Near, b.now()-recalledDays*24*hour, b.now()))
+		slices.SortFunc(earlier, func(x, y logbook.Page) int { return cmp.Compare(x.To, y.To) })
+		for _, page := range earlier {
+			d.afford(min(time.Duration(page.To)*time.Second, now), page)
+		}
+	}
+	return d.afford(now, pages...)
+}
+
+func (d *detail) afford(now time.Duration, pages ...logbook.Page) bool {
 	if d.refilled-now >= day {
+		d.refilled = min(d.refilled, now+2*day) // the clock may have been put back
 		return false
 	}
 	daily := float64(nearForSite + nearForNode*len(d.nodes))
+	d.refilled = max(d.refilled, now)
 	for _, page := range pages {
-		d.refilled = max(d.refilled, now) + time.Duration(float64(len(page.Body)+pageHeader)/daily*float64(day))
+		d.refilled += time.Duration(float64(len(page.Body)+pageHeader) / daily * float64(day))
 	}
 	return true
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"lodestar/internal/logbook"
+	"lodestar/internal/logbook/lines"
 	"lodestar/internal/platform/disk"
 	"lodestar/internal/platform/loop"
 	"lodestar/internal/protocol/wire"
@@ -16,11 +17,14 @@ import (
 
 const (
 	eventPrefix = "recorder/event/"
+	tallyPrefix = "recorder/lines/"
 	aliveKey    = "recorder/alive"
 	// aliveGap is the seconds between two writes of the time. It spares a small computer's flash.
 	aliveGap = 10 * 60
 	// mostEvents and mostReadings wait for a leader. The oldest then give way.
 	mostEvents, mostReadings = 200, 10_000
+	// mostLines of each app wait besides.
+	mostLines = 50
 	// clockSlack, in wall time, is more than a message takes. Only a larger difference shows a wrong clock.
 	clockSlack = 10 * time.Second
 )
@@ -80,20 +84,54 @@ func (r *Recorder) keep(event logbook.Event) {
 	var batch disk.Batch
 	batch.Set(keyOf(&event), wire.Encode(event))
 	r.events = append(r.events, r.enter(logbook.Entry{Event: &event}))
-	if len(r.events) > mostEvents {
+	if crowded := r.crowded(event); len(crowded) > 1 {
 		// The second becomes a gap that stands for both.
-		first, second := r.events[0].Event, r.events[1].Event
+		first, second := r.events[crowded[0]].Event, r.events[crowded[1]].Event
 		gap := &logbook.Event{
 			Epoch: second.Epoch, Number: second.Number, Since: cmp.Or(first.Since, first.Time), Time: second.Time, Source: second.Source,
 			Kind: logbook.Gap, Text: "events were dropped, since no controller took them",
 		}
+		if event.Kind.OfLines() {
+			gap.Kind, gap.App, gap.Text = logbook.Unsent, event.App, "no controller took them"
+		}
 		batch.Delete(keyOf(first))
 		batch.Set(keyOf(gap), wire.Encode(gap))
-		r.events = r.events[1:]
-		r.events[0].Event = gap
+		r.events[crowded[1]].Event = gap
+		r.events = slices.Delete(r.events, crowded[0], crowded[0]+1)
 	}
 	r.kv.Write(&batch)
 	r.kv.Sync(func() {})
+}
+
+// crowded lists the events that share their room with a new one, if there are too many. Each app's lines have their own.
+func (r *Recorder) crowded(latest logbook.Event) (places []int) {
+	most := mostEvents
+	if latest.Kind.OfLines() {
+		most = mostLines
+	}
+	for i, entry := range r.events {
+		if e := entry.Event; e.Kind.OfLines() == latest.Kind.OfLines() && (!e.Kind.OfLines() || e.App == latest.App) {
+			places = append(places, i)
+		}
+	}
+	if len(places) <= most {
+		return nil
+	}
+	return places
+}
+
+// Tally is the last that was kept of an app's lines.
+func (r *Recorder) Tally(app string) lines.Tally {
+	stored, _ := r.kv.Get(tallyPrefix + app)
+	tally, _ := wire.Decode[lines.Tally](stored) // without it, some lines are counted again
+	return tally
+}
+
+// KeepTally comes before the events that it has told. It is then durable if they are, so a restart tells none again.
+func (r *Recorder) KeepTally(app string, tally lines.Tally) {
+	var batch disk.Batch
+	batch.Set(tallyPrefix+app, wire.Encode(tally))
+	r.kv.Write(&batch)
 }
 
 // Sample records the readings of one moment.

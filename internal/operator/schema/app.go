@@ -40,6 +40,8 @@ var appKeys = map[string]string{
 	"spec.health.exec": "A command that exits with 0.",
 	"spec.health.tcp":  "`true`: the port accepts a connection.",
 
+	"spec.logs":         "The lines of the app's output that are sent in the logbook, unasked. Changing it restarts nothing.",
+	"spec.logs.keep":    "A regular expression in RE2's syntax, of up to 256 bytes, such as `(?i)error|panic`.",
 	"spec.metrics":      "The app's own metrics, which each machine reads every minute for the logbook.",
 	"spec.metrics.http": "A path on `127.0.0.1:$PORT` that answers in Prometheus's text format.",
 	"spec.metrics.keep": "Up to 32 names of metrics, as that page prints them.\n\n" +

@@ -60,6 +60,15 @@ type Request struct {
 	BreaksFreeze bool      `cbor:"431,keyasint,omitempty"`
 	// MayRun marks a Retire with no word that the machine is off. Its stateful replicas then move only once it has stopped them.
 	MayRun bool `cbor:"620,keyasint,omitempty"`
+	// Search is for ReadLogs, from level 4.
+	Search *Search `cbor:"625,keyasint,omitzero"`
+}
+
+// Search chooses among a log's lines. From and To are in Unix seconds, and 0 sets no bound.
+type Search struct {
+	Pattern string `cbor:"1,keyasint,omitempty"`
+	From    int64  `cbor:"2,keyasint,omitempty"`
+	To      int64  `cbor:"3,keyasint,omitempty"`
 }
 
 // Answer says what came of a request. Each has its own key, and is posted until

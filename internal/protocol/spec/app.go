@@ -68,6 +68,7 @@ type App struct {
 	// OnSilence is empty for GiveUp.
 	OnSilence OnSilence `cbor:"130,keyasint,omitempty" yaml:"onSilence" json:"onSilence,omitempty"`
 	Metrics   Metrics   `cbor:"340,keyasint,omitzero" yaml:"metrics" json:"metrics,omitzero"`
+	Logs      Logs      `cbor:"625,keyasint,omitzero" yaml:"logs" json:"logs,omitzero"`
 	// Outbox has the folders whose files go to the ground, by name.
 	Outbox  map[string]Box `cbor:"390,keyasint,omitempty" yaml:"outbox" json:"outbox,omitempty"`
 	Restore Restore        `cbor:"400,keyasint,omitzero" yaml:"restore" json:"restore,omitzero"`

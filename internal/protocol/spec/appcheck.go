@@ -37,7 +37,7 @@ func (a App) Validate() error {
 	if a.Team != "" && CheckAppName(a.Team) != nil {
 		return yamlfile.Field("spec.team", "%q must be a short name of lower-case letters, digits and hyphens", a.Team)
 	}
-	for _, check := range []func() error{a.checkOnlyFiles, a.checkUses, a.checkJob, a.checkCommands, a.checkRuntime, a.checkEnv, a.checkRollout, a.checkPlacement, a.checkFiles, a.checkStop, a.checkHost, func() error { return checkContainer(a) }, a.checkMetrics, a.checkOutbox, a.checkRestore, a.checkOverrides} {
+	for _, check := range []func() error{a.checkOnlyFiles, a.checkUses, a.checkJob, a.checkCommands, a.checkRuntime, a.checkEnv, a.checkRollout, a.checkPlacement, a.checkFiles, a.checkStop, a.checkHost, func() error { return checkContainer(a) }, a.checkMetrics, a.checkLogs, a.checkOutbox, a.checkRestore, a.checkOverrides} {
 		if err := check(); err != nil {
 			return err
 		}

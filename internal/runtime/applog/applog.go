@@ -44,11 +44,13 @@ const maskedMode = 0o640
 
 // Create returns a new, empty log. The one before it is kept with ".previous" added to its name.
 func Create(path string) (*os.File, error) {
-	var err error
-	for _, part := range []string{failedSuffix, markSuffix, olderSuffix, ""} {
-		kept := path + previousSuffix + part
-		err = errors.Join(err, ignoreAbsent(os.Remove(kept)), ignoreAbsent(os.Rename(path+part, kept)))
-	}
+	err := withLock(path, func() (err error) {
+		for _, part := range []string{failedSuffix, markSuffix, olderSuffix + timesSuffix, olderSuffix, timesSuffix, ""} {
+			kept := path + previousSuffix + part
+			err = errors.Join(err, ignoreAbsent(os.Remove(kept)), ignoreAbsent(os.Rename(path+part, kept)))
+		}
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -95,7 +97,7 @@ func Remask(path string, secrets mask.Mask) error {
 		if err != nil {
 			return err
 		}
-		err = errors.Join(ignoreAbsent(os.Remove(path+olderSuffix)), file.Truncate(0), mark{lines: trimmed.lines}.save(path))
+		err = errors.Join(ignoreAbsent(os.Remove(path+olderSuffix)), ignoreAbsent(os.Remove(path+timesSuffix)), file.Truncate(0), mark{lines: trimmed.lines}.save(path))
 		_, unwritten := file.Write(hidden)
 		return errors.Join(err, unwritten, file.Close())
 	}))
@@ -142,12 +144,20 @@ func openPart(path string) (*os.File, int64, error) {
 
 // locked runs f on a log and its mark, apart from any other rotation, trim or tail.
 func locked(path string, f func(log parts, trimmed mark) error) error {
+	return withLock(path, func() error { return withParts(path, f) })
+}
+
+func withLock(path string, f func() error) error {
 	dir, err := os.Open(filepath.Dir(path))
 	if err != nil {
 		return err
 	}
 	defer dir.Close()
 	_ = unix.Flock(int(dir.Fd()), unix.LOCK_EX) // where there are no locks, a tail can be out of order
+	return f()
+}
+
+func withParts(path string, f func(log parts, trimmed mark) error) error {
 	older, olderSize, err := openPart(path + olderSuffix)
 	if err != nil {
 		return err

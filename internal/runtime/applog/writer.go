@@ -3,9 +3,11 @@ package applog
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"syscall"
+	"time"
 )
 
 // Writer appends to a log, and keeps it bounded on any file system. It never
@@ -13,6 +15,9 @@ import (
 type Writer struct {
 	path string
 	file *os.File
+	// size is the file's, as of the last look.
+	size  int64
+	times stamper
 	// lost counts the bytes that could not be written since the last that were.
 	lost int
 	// written is how much of the last write is in the file.
@@ -24,6 +29,9 @@ func NewWriter(path string) *Writer { return &Writer{path: path} }
 
 func (w *Writer) Write(data []byte) (int, error) {
 	err := w.ready()
+	if err == nil {
+		w.times.mark(time.Now(), w.size)
+	}
 	if err == nil && w.lost > 0 {
 		if _, err = fmt.Fprintf(w.file, "\nlodestar: %d bytes of output could not be written\n", w.lost); err == nil {
 			w.lost = 0
@@ -50,6 +58,7 @@ func (w *Writer) ready() (err error) {
 	if w.file != nil {
 		var stat syscall.Stat_t
 		if err := syscall.Fstat(int(w.file.Fd()), &stat); err == nil && stat.Nlink > 0 && stat.Size < Keep {
+			w.size = stat.Size
 			return nil
 		}
 		w.Close()
@@ -60,14 +69,19 @@ func (w *Writer) ready() (err error) {
 	if err := os.MkdirAll(filepath.Dir(w.path), 0o700); err != nil {
 		return err
 	}
-	w.file, err = open(w.path)
+	if w.file, err = open(w.path); err != nil {
+		return err
+	}
+	w.size, err = w.file.Seek(0, io.SeekEnd)
+	w.times.open(w.path, w.size == 0)
 	return err
 }
 
 // Close closes the file.
 func (w *Writer) Close() {
 	w.file.Close()
-	w.file = nil
+	w.times.file.Close()
+	w.file, w.times = nil, stamper{}
 }
 
 // rotate makes a log its own older part, and drops the part before that.
@@ -77,6 +91,8 @@ func rotate(path string) error {
 		if err := os.Rename(path, path+olderSuffix); err != nil {
 			return errors.Join(err, os.Truncate(path, 0))
 		}
+		_ = os.Remove(path + olderSuffix + timesSuffix) // without these, its lines only have no times
+		_ = os.Rename(path+timesSuffix, path+olderSuffix+timesSuffix)
 		_ = mark{lines: trimmed.lines + lines}.save(path)
 		return nil
 	}))

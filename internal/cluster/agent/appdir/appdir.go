@@ -33,6 +33,7 @@ import (
 	"lodestar/internal/cluster/agent"
 	"lodestar/internal/content/digest"
 	"lodestar/internal/content/release"
+	"lodestar/internal/logbook/lines"
 	"lodestar/internal/platform/disk/ballast"
 	"lodestar/internal/platform/disk/files"
 	"lodestar/internal/platform/loop"
@@ -211,6 +212,20 @@ func (s *Tree) Tail(app string, hook bool, limit int, done func(tail []byte, dro
 		tail, dropped, err = applog.Tail(path, limit)
 		s.Warn("cannot read a log", err)
 	}, func() { done(tail, dropped) })
+}
+
+// Output implements agent.Printer.
+func (s *Tree) Output(app string, hook bool, after []lines.Place, context int, done func(lines.Output)) {
+	var output lines.Output
+	speed := s.loop.Speed()
+	s.loop.Go(func() {
+		var err error
+		output, err = applog.Read(s.LogPath(app, hook), applog.Reading{After: after, Context: context, Now: time.Now(), Speed: speed})
+		if err != nil {
+			s.Warn("cannot read a log", err)
+			output = lines.Output{}
+		}
+	}, func() { done(output) })
 }
 
 // TailOfFailure implements agent.FailureKeeper.

@@ -4,6 +4,7 @@ package mask
 import (
 	"bytes"
 	"io"
+	"iter"
 	"slices"
 	"strings"
 )
@@ -197,6 +198,35 @@ func star(text string, hidden []bool, begun bool) []byte {
 func (m Mask) Apply(text []byte, from int) []byte {
 	whole := string(text)
 	return star(whole[from:], m.find(whole)[from:], false)
+}
+
+// Reach is how far before a place a secret that covers it can begin.
+func (m Mask) Reach() int {
+	if len(m) == 0 {
+		return 0
+	}
+	return 2*m.Longest() + longestBreak
+}
+
+// Lines yields each line of a text with its offset. It masks the whole text, so a secret of several lines is found.
+func (m Mask) Lines(text []byte) iter.Seq2[int, []byte] {
+	return func(yield func(int, []byte) bool) {
+		var hidden []bool
+		if len(m) > 0 {
+			hidden = m.find(string(text))
+		}
+		offset := 0
+		for line := range bytes.Lines(text) {
+			start := offset
+			offset += len(line)
+			if hidden != nil && slices.Contains(hidden[start:offset], true) {
+				line = star(string(line), hidden[start:offset], false)
+			}
+			if !yield(start, line) {
+				return
+			}
+		}
+	}
 }
 
 // Log is what a Writer writes to.

@@ -14,6 +14,7 @@ const mostMarks = 100;
 
 const kinds = {
   'exit': ['failed', 'Exit'], 'out-of-memory': ['failed', 'Out of memory'], 'unhealthy': ['degraded', 'Unhealthy'], 'healthy': ['running', 'Healthy'],
+  'printed': ['degraded', 'Log'], 'unsent': ['degraded', 'Log'],
   'outage': ['down', 'Outage'], 'run': ['running', 'Run'], 'run-failed': ['failed', 'Run'], 'machine-down': ['degraded', 'Machine'], 'machine-up': ['running', 'Machine'],
   'crew': ['halted', 'Crew'], 'duty': ['halted', 'Machine'], 'warning': ['degraded', 'Warning'], 'generation': ['rolling-out', 'Generation'], 'gap': ['removed', 'Gap'],
 };
