@@ -149,3 +149,8 @@ Many have Go tests. One rule is also wider than the manual: for the outfitter's 
 | `sizes/jars-on-a-fast-idle-link-take-a-quick-effort` | A new field stood in the middle of the log line that it reads. That moved to the end, and the case passed |
 
 **A soak** of 80 minutes on 7399695d, from before this work, had 255 releases and no fault.
+
+## Fresh seeds before the last changes
+| Seeds | Result |
+|---|---|
+| 300 from 73100001, on f032825f | One failed, 73100140, and also on 04c390cd: a required generation waited for an operator "although its controllers lost nothing". **The checker's.** The site had grown, and its first controller was split from the new ones two seconds later, so it was still the only keeper when it lost its disk. It reached the ground all along, which the checker's count of keepers denies to a controller that is split |

@@ -182,6 +182,7 @@ func (s *site) findWaits(cluster string, events []record.Event, neglected func(t
 		n.faults = append(n.faults, f)
 		times = append(times, during(f).from, during(f).from+dropping+s.patience, during(f).to+rejoining, during(f).to+dropping+s.patience+rounding)
 	}
+	s.findLostSoleKeepers(faults, rosters)
 	for _, t := range times {
 		times = append(times, t+looking)
 	}
@@ -227,6 +228,22 @@ func (s *site) findWaits(cluster string, events []record.Event, neglected func(t
 	}
 	if waiting != never {
 		s.noteWait(stretch{waiting, never}, forgetful)
+	}
+}
+
+// findLostSoleKeepers is for a site that has grown, and whose first controller was split from the new ones before they
+// became keepers. That one still reaches the ground, which alone can give back what its disk had.
+func (s *site) findLostSoleKeepers(faults []scenario.Fault, rosters []record.Event) {
+	for _, f := range faults {
+		var keepers string
+		for _, roster := range rosters {
+			if roster.State == record.Done && roster.T <= during(f).from {
+				keepers = roster.Name
+			}
+		}
+		if losesDisk(f) && keepers == f.Target.String() && !s.votesAlone(during(f).from) {
+			s.reforming = append(s.reforming, stretch{during(f).from, s.recovered(during(f).to)})
+		}
 	}
 }
 
