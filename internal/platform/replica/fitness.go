@@ -93,7 +93,7 @@ type ability struct {
 func newAbility(g *Group) ability {
 	return ability{
 		hearing:      newHearing(g.loop),
-		warmth:       warmth{changed: g.wake},
+		warmth:       warmth{changed: g.wake, leads: func() bool { return g.route.leader() == g.index }},
 		ignoredUntil: map[uint64]time.Duration{}, ignoredFor: map[uint64]time.Duration{}, cutOffAt: map[int]time.Duration{},
 		reconsider: loop.NewAlarm(g.loop, g.wake),
 	}

@@ -211,6 +211,14 @@ func TestAColdReplicaThatAloneHasTheLogIsElectedAndGivesWaySoon(t *testing.T) {
 	s.expect(warm, "k", "1")
 }
 
+func TestALeaderThatReadsANewFleetFirstKeepsTheLead(t *testing.T) {
+	t.Parallel()
+	s := runningSite(t, 1)
+	leader := s.leader()
+	leader.NoteCold(true)
+	s.expectLeader(leader, "while its peers have yet to apply that")
+}
+
 func TestReplicasThatWarmUpTogetherKeepTheirLeader(t *testing.T) {
 	t.Parallel()
 	s := runningSite(t, 1)

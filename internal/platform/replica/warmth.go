@@ -7,18 +7,20 @@ import "time"
 const (
 	// coldDelay is how much later than a warm peer it stands for election.
 	coldDelay = 500 * time.Millisecond
-	// warmthSettles is longer than replicas differ in taking up a new fleet together.
+	// warmthSettles lets one that is nearly warm keep the lead, as when all three have started together.
 	warmthSettles = time.Second
 )
 
 type warmth struct {
 	cold    bool
 	changed func()
+	leads   func() bool
 }
 
 // NoteCold says whether this replica would have to finish reading its state before it could do a leader's work.
+// A leader never turns cold. What it has just been given to read, its peers will have to read after it.
 func (w *warmth) NoteCold(cold bool) {
-	if cold != w.cold {
+	if cold != w.cold && (!cold || !w.leads()) {
 		w.cold = cold
 		w.changed()
 	}
