@@ -10,6 +10,9 @@ import (
 // pinAfterCopy is how long the log is kept for a peer that has taken a copy.
 const pinAfterCopy = 10 * time.Second
 
+// partsAhead is how many parts of a whole copy are asked for at once. Each would otherwise wait for two busy loops and a sync.
+const partsAhead = 4
+
 // request asks for the next part of a copy. The first with an ID begins it.
 type request struct {
 	ID      uint64   `cbor:"1,keyasint"`
@@ -166,6 +169,10 @@ func (g *Group) receivePart(from *peer, in part) {
 	var b disk.Batch
 	setItems(&b, f.slot, in.Items)
 	g.kv.Write(&b)
+	// Those that are asked for beyond the last are refused, by when the copy has ended.
+	for ahead := 1; in.Header != nil && in.Header.Whole && ahead < partsAhead; ahead++ {
+		g.send(from, message{Ask: &request{ID: f.id}})
+	}
 	g.sync(func() {
 		if g.fetch == f {
 			g.send(from, message{Ask: &request{ID: f.id}})
