@@ -26,9 +26,9 @@ type purposeKey struct{}
 
 // WithPurpose marks the requests that prepare a deploy.
 func WithPurpose(ctx context.Context, submission Submission) context.Context {
-	text, _ := json.Marshal(Purpose{submission.App, submission.Targets, submission.RequestID, !submission.IsUrgent()})
+	text, _ := json.Marshal(Purpose{submission.App, submission.Targets, submission.RequestID, submission.CanWait()})
 	if len(text) > longestPurpose {
-		text, _ = json.Marshal(Purpose{App: submission.App, RequestID: submission.RequestID, Routine: !submission.IsUrgent()})
+		text, _ = json.Marshal(Purpose{App: submission.App, RequestID: submission.RequestID, Routine: submission.CanWait()})
 	}
 	return context.WithValue(ctx, purposeKey{}, url.QueryEscape(string(text)))
 }

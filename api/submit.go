@@ -150,6 +150,9 @@ func (s Submission) IsUrgent() bool {
 	return s.Hotfix != nil || s.EffectivePriority() == message.Urgent
 }
 
+// CanWait reports whether an overloaded ground may turn it away for now. What takes work back may not be.
+func (s Submission) CanWait() bool { return !s.IsUrgent() && s.Action != Cancel }
+
 // ReleaseFor is what a deploy runs on a target. It is zero for one that Releases leaves out.
 func (s Submission) ReleaseFor(cluster string) digest.Sum {
 	if len(s.Releases) > 0 {

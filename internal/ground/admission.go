@@ -166,7 +166,7 @@ func (gate *Gate) take(targets api.Targets) *api.Error {
 
 // admit starts a submission, unless it can wait and the replica is overloaded.
 func admit[T any](g *Ground, submission api.Submission, done func(T, error), start func(done func(T, error))) {
-	if submission.IsUrgent() {
+	if !submission.CanWait() {
 		start(done)
 		return
 	}

@@ -23,7 +23,7 @@ func (g *Ground) SaveChange(caller api.Caller, change api.Change, done func(api.
 	}
 	pressing, contents := api.Submission{Action: api.Rollback}, []any{change.Undo, change.Message}
 	for i, member := range change.Members {
-		if i == 0 || member.Submission.IsUrgent() {
+		if i == 0 || !member.Submission.CanWait() {
 			pressing = member.Submission
 		}
 		member.Submission.RequestID = change.RequestID

@@ -2,6 +2,7 @@ package ground
 
 import (
 	"lodestar/internal/dtn/contact"
+	"lodestar/internal/dtn/custody"
 )
 
 // findHearing finds the clusters that can open their waves for each other, and draws their ticket.
@@ -13,9 +14,13 @@ func findHearing(s *saving, next func(error)) {
 		return
 	}
 	fleet, router, now := g.ledger.Fleet(), g.config.Node.Router(), g.config.Node.Now()
+	atlas := custody.AtlasOf(g.config.Node)
 	g.loop.Go(func() {
 		searched := map[contact.Node]*contact.Routes{}
 		submit.Hearing = fleet.Hearing(*submit, s.clusters, func(from, to contact.Node) bool {
+			if !atlas.Knows(to, from) { // it could not verify the word
+				return false
+			}
 			if searched[from] == nil {
 				searched[from] = new(router.From(from, now))
 			}

@@ -109,9 +109,9 @@ func newTrioAt(t *testing.T, started int, at level.Level) *trio {
 	return newTrioOf(t, started, at, lt.Fleet())
 }
 
-func newTrioOf(t testing.TB, started int, at level.Level, fleet spec.Fleet) *trio {
+func newTrioOf(t testing.TB, started int, at level.Level, fleet spec.Fleet, contacts ...contact.Contact) *trio {
 	s, authority := &trio{World: world.New(1), t: t}, keys.SeededAuthority(1)
-	plan, err := contact.NewPlan(contact.Schedule{})
+	plan, err := contact.NewPlan(contact.Schedule{Contacts: contacts})
 	if err != nil {
 		t.Fatal(err)
 	}

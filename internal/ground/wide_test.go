@@ -11,8 +11,10 @@ import (
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/ground/ledger"
 	lt "lodestar/internal/ground/ledger/ledgertest"
+	"lodestar/internal/lab/world"
 	"lodestar/internal/platform/agenda"
 	"lodestar/internal/platform/loop"
+	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 )
@@ -95,6 +97,7 @@ func TestUnderOverloadRoutineSubmissionsAreToldToRetryAndUrgentOnesPass(t *testi
 		t.Errorf("a routine deploy gave %v", err)
 	}
 	s.save(urgent)
+	s.save(lt.Act(api.Cancel, "b"))
 	for _, done := range held {
 		done(nil)
 	}
@@ -179,6 +182,28 @@ func TestAReplicaThatIsStillReadingTheSitesLeavesTheLeadToAnother(t *testing.T) 
 		leader.host.Partition()
 		if s.Run(time.Minute); s.leader() != others[1-which] || s.leader().ground.inbox == nil {
 			t.Errorf("the next leader sends nothing, with %d sites unread", s.leader().ground.follower.unread)
+		}
+	}
+}
+
+func TestOnlyClustersThatKnowEachOthersKeysOpenEachOthersWaves(t *testing.T) {
+	const relay, firstShop, mostAcquainted = 99, 100, 128
+	for _, count := range []int{mostAcquainted, mostAcquainted + 1} {
+		fleet := lt.Fleet()
+		fleet.Relays = []spec.Relay{{Site: spec.Site{Name: "hub", Node: relay}, Storage: 1e9}}
+		var contacts []contact.Contact
+		for i := range count {
+			shop := spec.Site{Name: fmt.Sprint("shop-", i), Node: contact.Node(firstShop + i)}
+			fleet.Clusters = append(fleet.Clusters, spec.Cluster{Site: shop, Machines: 1, Quota: lt.Quota})
+			for _, link := range []contact.Link{{From: relay, To: shop.Node}, {From: shop.Node, To: relay}} {
+				contacts = append(contacts, contact.Contact{From: link.From, To: link.To, Start: world.Epoch, End: world.Epoch.Add(time.Hour), Rate: 1000})
+			}
+		}
+		s, deploy := newTrioOf(t, 3, level.Top, fleet, contacts...), lt.Deploy(1, "shop-0", "shop-1")
+		deploy.Waves = &api.Waves{First: []api.Targets{lt.On("shop-0")}}
+		number := s.save(deploy)
+		if saved, _ := s.leader().ground.ledger.Generation(lt.App, number); (saved.Waves.Hearing != nil) != (count == mostAcquainted) {
+			t.Errorf("among %d clusters, the hearing is %v", count, saved.Waves.Hearing)
 		}
 	}
 }

@@ -7,6 +7,9 @@ import (
 	"lodestar/internal/protocol/wire"
 )
 
+// AtlasOf says what each site knows of the fleet. Only the ground has one.
+func AtlasOf(n *Node) *share.Atlas { return n.fleet.Shares.Atlas }
+
 // takeSlice is for a relay or a cluster. A slice of the version that it has is taken too, since
 // it may have come by that version from a slice that was made for another state.
 func (n *Node) takeSlice(notice message.Notice) error {

@@ -252,6 +252,12 @@ func (a *Atlas) Routes(node, other contact.Node) bool {
 	return s == nil || has(s.near, other)
 }
 
+// Knows reports whether a site's share has another's keys.
+func (a *Atlas) Knows(node, other contact.Node) bool {
+	s := a.cut(node)
+	return s == nil || has(s.known, other)
+}
+
 // Near lists the sites for which Routes is true, unless the node has no share and so routes to all.
 func (a *Atlas) Near(node contact.Node) (sites []contact.Node, cut bool) {
 	if s := a.cut(node); s != nil {
