@@ -114,6 +114,7 @@ func (c *cluster) step() {
 	slices.Sort(keep)
 	maps.DeleteFunc(c.held, func(release digest.Short, _ bool) bool {
 		_, kept := slices.BinarySearch(keep, release)
+		c.news = c.news || !kept // or the ground might choose it as a base
 		return !kept
 	})
 	if c.news {

@@ -23,8 +23,10 @@ type generation struct {
 
 // truth is what the operators were told and what the sites did, for the ground's answers to be held against.
 type truth struct {
-	mu    sync.Mutex
-	pairs map[pair]*history
+	// sites has a *siteTruth for each cluster. Under one lock, an operator would queue behind every site, for many seconds.
+	sites sync.Map
+	// mu comes before any site's lock, and wrongMu after.
+	mu sync.Mutex
 	// releases has what each saved generation must run.
 	releases map[generation]digest.Sum
 	// doubtful has the app of each release whose submission got no answer, and so may have been saved.
@@ -34,10 +36,17 @@ type truth struct {
 	// rollouts is set if they take time, so that a generation may be shown as rolling out before it has run.
 	rollouts bool
 	// news is closed, and replaced, whenever an intent of the probe arrives.
-	news  chan struct{}
-	wrong []string
+	news chan struct{}
+
+	wrongMu sync.Mutex
+	wrong   []string
 	// progress is told of each finding at once, since a run may not live to print its result.
 	progress io.Writer
+}
+
+type siteTruth struct {
+	mu   sync.Mutex
+	apps map[string]*history
 }
 
 // history is one pair's.
@@ -49,23 +58,27 @@ type history struct {
 }
 
 func newTruth(progress io.Writer) *truth {
-	return &truth{progress: progress, pairs: map[pair]*history{}, releases: map[generation]digest.Sum{}, marks: map[string]digest.Sum{}, doubtful: map[string]string{}, news: make(chan struct{})}
+	return &truth{progress: progress, releases: map[generation]digest.Sum{}, marks: map[string]digest.Sum{}, doubtful: map[string]string{}, news: make(chan struct{})}
 }
 
-func (t *truth) of(p pair) *history {
-	if t.pairs[p] == nil {
-		t.pairs[p] = &history{runs: map[uint64]digest.Sum{}}
+// with calls f under the lock of a pair's site.
+func (t *truth) with(p pair, f func(*history)) {
+	found, known := t.sites.Load(p.cluster)
+	if !known {
+		found, _ = t.sites.LoadOrStore(p.cluster, &siteTruth{apps: map[string]*history{}})
 	}
-	return t.pairs[p]
+	site := found.(*siteTruth)
+	site.mu.Lock()
+	defer site.mu.Unlock()
+	if site.apps[p.app] == nil {
+		site.apps[p.app] = &history{runs: map[uint64]digest.Sum{}}
+	}
+	f(site.apps[p.app])
 }
 
 func (t *truth) find(format string, args ...any) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.findLocked(format, args...)
-}
-
-func (t *truth) findLocked(format string, args ...any) {
+	t.wrongMu.Lock()
+	defer t.wrongMu.Unlock()
 	if len(t.wrong) < mostFindings {
 		t.wrong = append(t.wrong, fmt.Sprintf(format, args...))
 		fmt.Fprintln(t.progress, "WRONG:", t.wrong[len(t.wrong)-1])
@@ -73,8 +86,8 @@ func (t *truth) findLocked(format string, args ...any) {
 }
 
 func (t *truth) findings() []string {
-	t.mu.Lock()
-	defer t.mu.Unlock()
+	t.wrongMu.Lock()
+	defer t.wrongMu.Unlock()
 	return t.wrong
 }
 
@@ -84,15 +97,14 @@ func (t *truth) saved(answer api.Saved, release digest.Sum, clusters []string) {
 	defer t.mu.Unlock()
 	id := generation{answer.App, answer.Generation}
 	if _, taken := t.releases[id]; taken {
-		t.findLocked("generation %d of %s was given to two submissions", id.number, id.app)
+		t.find("generation %d of %s was given to two submissions", id.number, id.app)
 	}
 	t.releases[id] = release
 	if len(answer.Clusters) != len(clusters) {
-		t.findLocked("generation %d of %s was saved for %d clusters, not %d", id.number, id.app, len(answer.Clusters), len(clusters))
+		t.find("generation %d of %s was saved for %d clusters, not %d", id.number, id.app, len(answer.Clusters), len(clusters))
 	}
 	for _, cluster := range clusters {
-		h := t.of(pair{id.app, cluster})
-		h.saved = max(h.saved, id.number)
+		t.with(pair{id.app, cluster}, func(h *history) { h.saved = max(h.saved, id.number) })
 	}
 }
 
@@ -110,18 +122,19 @@ func (t *truth) mayBeSaved(id generation, release string) bool {
 
 // times says when a pair's newest intent arrived, and when its newest generation ran.
 func (t *truth) times(p pair) (arrived, ran time.Time) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return t.of(p).arrivedAt, t.of(p).ranAt
+	t.with(p, func(h *history) { arrived, ran = h.arrivedAt, h.ranAt })
+	return arrived, ran
 }
 
 func (t *truth) arrived(p pair, generation uint64) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if h := t.of(p); generation > h.arrived {
-		h.arrived, h.arrivedAt = generation, time.Now()
-	}
+	t.with(p, func(h *history) {
+		if generation > h.arrived {
+			h.arrived, h.arrivedAt = generation, time.Now()
+		}
+	})
 	if p.app == probeApp {
+		t.mu.Lock()
+		defer t.mu.Unlock()
 		close(t.news)
 		t.news = make(chan struct{})
 	}
@@ -131,8 +144,10 @@ func (t *truth) arrived(p pair, generation uint64) {
 func (t *truth) awaitProbe(ctx context.Context, cluster string, generation uint64) (time.Time, error) {
 	for {
 		t.mu.Lock()
-		h, news := *t.of(pair{probeApp, cluster}), t.news
+		news := t.news
 		t.mu.Unlock()
+		var h history
+		t.with(pair{probeApp, cluster}, func(now *history) { h = *now })
 		if h.arrived >= generation {
 			return h.arrivedAt, nil
 		}
@@ -145,10 +160,7 @@ func (t *truth) awaitProbe(ctx context.Context, cluster string, generation uint6
 }
 
 func (t *truth) ran(p pair, generation uint64, release digest.Sum) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	h := t.of(p)
-	h.running, h.runs[generation], h.ranAt = generation, release, time.Now()
+	t.with(p, func(h *history) { h.running, h.runs[generation], h.ranAt = generation, release, time.Now() })
 }
 
 func (t *truth) mark(mark string, release digest.Sum) {
@@ -161,29 +173,31 @@ func (t *truth) mark(mark string, release digest.Sum) {
 func (t *truth) started(p pair, generation uint64, mark string) {
 	t.mu.Lock()
 	release := t.marks[mark]
-	if running := t.of(p).running; generation <= running {
-		t.findLocked("%s started generation %d of %s after %d", p.cluster, generation, p.app, running)
-	}
 	t.mu.Unlock()
+	t.with(p, func(h *history) {
+		if generation <= h.running {
+			t.find("%s started generation %d of %s after %d", p.cluster, generation, p.app, h.running)
+		}
+	})
 	t.ran(p, generation, release)
 	t.arrived(p, generation)
 }
 
 // shown checks a row that a reader was given, and returns its observed generation. before is that reader's last.
 func (t *truth) shown(row api.Status, before uint64) (observed uint64) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
 	if row.Observed != nil {
 		observed = row.Observed.Generation
-		release, ran := t.of(pair{row.App, row.Cluster}).runs[observed]
+		var release digest.Sum
+		var ran bool
+		t.with(pair{row.App, row.Cluster}, func(h *history) { release, ran = h.runs[observed] })
 		runs := ran && row.Observed.State == api.StateRunning && row.Observed.Release == release.String()
 		begun := t.rollouts && row.Observed.State == api.StateRollingOut && observed <= row.Desired.Generation
 		if !runs && !begun {
-			t.findLocked("%s on %s is shown %s with %s at generation %d, which is not what the site did", row.App, row.Cluster, row.Observed.State, row.Observed.Release, observed)
+			t.find("%s on %s is shown %s with %s at generation %d, which is not what the site did", row.App, row.Cluster, row.Observed.State, row.Observed.Release, observed)
 		}
 	}
 	if observed < before {
-		t.findLocked("%s on %s was shown at generation %d, and then at %d", row.App, row.Cluster, before, observed)
+		t.find("%s on %s was shown at generation %d, and then at %d", row.App, row.Cluster, before, observed)
 	}
 	return observed
 }
@@ -191,33 +205,42 @@ func (t *truth) shown(row api.Status, before uint64) (observed uint64) {
 // settled checks the whole status, taken while nothing is being submitted. It reports
 // whether every site in contact is shown to run all that was saved for it.
 func (t *truth) settled(rows []api.Status, inContact func(cluster string) bool) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
 	listed, settled := map[pair]bool{}, true
 	for _, row := range rows {
 		p, observed := pair{row.App, row.Cluster}, t.shown(row, 0)
-		t.mu.Lock()
 		if observed > 0 && !inContact(row.Cluster) {
-			t.findLocked("%s is shown on %s, which has had no contact", row.App, row.Cluster)
+			t.find("%s is shown on %s, which has had no contact", row.App, row.Cluster)
 		}
-		if h := t.of(p); row.Desired.Generation > h.saved && t.mayBeSaved(generation{p.app, row.Desired.Generation}, row.Desired.Release) {
-			h.saved = row.Desired.Generation
-		}
-		if saved := t.of(p).saved; row.Desired.Generation != saved || listed[p] {
-			t.findLocked("%s on %s is listed twice, or wants generation %d and not %d", row.App, row.Cluster, row.Desired.Generation, saved)
-		}
-		t.mu.Unlock()
+		t.with(p, func(h *history) {
+			if row.Desired.Generation > h.saved && t.mayBeSaved(generation{p.app, row.Desired.Generation}, row.Desired.Release) {
+				h.saved = row.Desired.Generation
+			}
+			if row.Desired.Generation != h.saved || listed[p] {
+				t.find("%s on %s is listed twice, or wants generation %d and not %d", row.App, row.Cluster, row.Desired.Generation, h.saved)
+			}
+		})
 		listed[p], settled = true, settled && (isSettled(row) || !inContact(row.Cluster))
 	}
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	for p, h := range t.pairs {
-		if !listed[p] {
-			t.findLocked("%s on %s is not listed", p.app, p.cluster)
+	for cluster, site := range t.sites.Range {
+		t.checkSite(cluster.(string), site.(*siteTruth), listed)
+	}
+	return settled
+}
+
+// checkSite is called under mu.
+func (t *truth) checkSite(cluster string, site *siteTruth, listed map[pair]bool) {
+	site.mu.Lock()
+	defer site.mu.Unlock()
+	for app, h := range site.apps {
+		if !listed[pair{app, cluster}] {
+			t.find("%s on %s is not listed", app, cluster)
 		}
 		for number, release := range h.runs {
-			if id := (generation{p.app, number}); release != t.releases[id] && !t.mayBeSaved(id, release.String()) || number > h.saved {
-				t.findLocked("%s ran %v as generation %d of %s, which was not saved for it so", p.cluster, release, number, p.app)
+			if id := (generation{app, number}); release != t.releases[id] && !t.mayBeSaved(id, release.String()) || number > h.saved {
+				t.find("%s ran %v as generation %d of %s, which was not saved for it so", cluster, release, number, app)
 			}
 		}
 	}
-	return settled
 }
