@@ -78,6 +78,8 @@ type visitor struct {
 // visiting completes a detached view. It is called off the loop.
 func (g *Ground) visiting(view status.View) *status.View {
 	v := &visitor{view.Group.(*detached), g, map[status.Subject]planner.Forecast{}, map[contact.Link]*contact.Survey{}, map[[2]digest.Sum]*int64{}}
+	given := view
+	view.Another = func() *status.View { return g.visiting(given) }
 	view.Network, view.Planner, view.Prepare, view.Percent = v, v, v.prepare, v.percent
 	view.SentAhead, view.Gains = v.sentAhead, v.gains
 	return &view

@@ -151,17 +151,14 @@ func (b *Board) isReviewDue(now time.Time) bool {
 }
 
 func (b *Board) follow(view status.View, changes []ledger.Change) {
+	var readings []reading
 	if slices.Contains(changes, ledger.Change{}) {
 		names, _ := view.Select(api.Query{}) // It refuses only targets.
 		b.setSites(names)
 		for _, site := range b.sites {
-			if site.record == view.Ledger.Site(site.name) {
-				b.readOpen(view, site, nil)
-			} else {
-				b.readSite(view, site)
-			}
-			site.record = view.Ledger.Site(site.name)
+			readings = append(readings, reading{site: site, whole: site.record != view.Ledger.Site(site.name)})
 		}
+		b.readAll(view, readings)
 		return
 	}
 	whole, apps := map[string]bool{}, map[string][]string{}
@@ -172,17 +169,12 @@ func (b *Board) follow(view status.View, changes []ledger.Change) {
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(whole)) {
-		site := named(b.sites, name, siteName)
-		switch {
-		case site == nil:
-			continue
-		case whole[name]:
-			b.readSite(view, site)
-		default:
-			b.readOpen(view, site, apps[name])
+		if site := named(b.sites, name, siteName); site != nil {
+			readings = append(readings, reading{site: site, whole: whole[name], apps: apps[name]})
+			site.changed, b.changed = b.tick, b.tick
 		}
-		site.record, site.changed, b.changed = view.Ledger.Site(name), b.tick, b.tick
 	}
+	b.readAll(view, readings)
 }
 
 // setSites keeps the cells of the sites that stay.
@@ -197,75 +189,30 @@ func (b *Board) setSites(names []string) {
 	}
 	for _, old := range b.sites {
 		if named(sites, old.name, siteName) == nil {
-			b.setRows(old, nil, nil)
+			b.dropRows(old, func(string) bool { return true })
 		}
 	}
 	b.sites, b.changed = sites, b.tick
 }
 
 func (b *Board) review(view status.View) {
-	for read, visited := 0, 0; read < reviewed && visited < len(b.sites); visited++ {
+	var readings []reading
+	for read := 0; read < reviewed && len(readings) < len(b.sites); read++ {
 		b.nextReview = (b.nextReview + 1) % len(b.sites)
-		read += 1 + b.readOpen(view, b.sites[b.nextReview], nil)
-	}
-}
-
-func (b *Board) readSite(view status.View, site *site) {
-	b.readStanding(view, site)
-	rows, _ := view.Status(api.Query{Targets: api.Targets{Clusters: []string{site.name}}, NoForecast: true}) // The fleet has the site.
-	b.setRows(site, nil, rows)
-}
-
-// readOpen reads a site's open rows and those of some apps, and counts them.
-func (b *Board) readOpen(view status.View, site *site, apps []string) int {
-	b.readStanding(view, site)
-	for _, cell := range site.cells {
-		if cell.shape.isOpen() {
-			apps = append(apps, appOfCell(cell))
+		site := b.sites[b.nextReview]
+		readings = append(readings, reading{site: site})
+		for _, cell := range site.cells {
+			if cell.shape.isOpen() {
+				read++
+			}
 		}
 	}
-	if len(apps) == 0 {
-		return 0
-	}
-	slices.Sort(apps)
-	apps = slices.Compact(apps)
-	keys := make([]ledger.Change, len(apps))
-	for i, app := range apps {
-		keys[i] = ledger.Change{Cluster: site.name, App: app}
-	}
-	rows := view.Rows(keys, false)
-	slices.SortFunc(rows, api.CompareRows)
-	b.setRows(site, apps, rows)
-	return len(apps)
+	b.readAll(view, readings)
 }
 
-func (b *Board) readStanding(view status.View, site *site) {
-	standing, report := view.Standing(site.name)
-	if site.standing != nil && standing != nil && !maps.Equal(site.standing.Labels, standing.Labels) {
-		b.relabelled = b.tick
-	}
-	site.standing = standing
-	site.troubled, site.silent = standing != nil && standing.Troubled(), standing != nil && standing.Silent()
-	if report != nil {
-		report.AgeSeconds = 0
-	}
-	if !reflect.DeepEqual(report, site.report) {
-		site.report, site.heard, site.changed, b.changed = report, b.tick, b.tick, b.tick
-	}
-}
-
-// setRows replaces a site's rows of some apps, or of all if that is nil. Both lists are in order.
-func (b *Board) setRows(site *site, apps []string, rows []api.Status) {
-	for _, row := range rows {
-		b.setRow(site, row)
-	}
-	if apps != nil && len(apps) == len(rows) {
-		return
-	}
+func (b *Board) dropRows(site *site, gone func(app string) bool) {
 	site.cells = slices.DeleteFunc(site.cells, func(c *cell) bool {
-		_, asked := slices.BinarySearch(apps, appOfCell(c))
-		_, stays := find(rows, appOfCell(c), func(row api.Status) string { return row.App })
-		if stays || !asked && apps != nil {
+		if !gone(appOfCell(c)) {
 			return false
 		}
 		app := named(b.apps, appOfCell(c), appName)
@@ -278,15 +225,11 @@ func (b *Board) setRows(site *site, apps []string, rows []api.Status) {
 	})
 }
 
-func (b *Board) setRow(site *site, row api.Status) {
-	next := shapeOf(row, site.report)
-	at, known := find(site.cells, row.App, appOfCell)
-	if known && site.cells[at].shape.equals(&next) {
-		return
-	}
-	place, exists := find(b.apps, row.App, appName)
+func (b *Board) setRow(site *site, next shape) {
+	at, known := find(site.cells, next.row.App, appOfCell)
+	place, exists := find(b.apps, next.row.App, appName)
 	if !exists {
-		b.apps = slices.Insert(b.apps, place, &app{name: row.App})
+		b.apps = slices.Insert(b.apps, place, &app{name: next.row.App})
 	}
 	app := b.apps[place]
 	if !known {

@@ -14,11 +14,19 @@ func Outline(v View, app string, number uint64) api.Saved {
 	}
 	for _, cluster := range generation.Clusters {
 		if v.sees(app, cluster) {
-			step, _ := v.Ledger.Step(cluster, app, number)
-			saved.Clusters = append(saved.Clusters, outlineOf(cluster, step, generation))
+			saved.Clusters = append(saved.Clusters, outlineOf(cluster, stepOf(v.Ledger, cluster, app, number), generation))
 		}
 	}
 	return withRelease(saved)
+}
+
+// stepOf reads no disk for one that has just been saved.
+func stepOf(l *ledger.Ledger, cluster, app string, number uint64) ledger.Step {
+	if pair := l.Pair(cluster, app); pair != nil && pair.Newest().Generation == number {
+		return pair.Newest()
+	}
+	step, _ := l.Step(cluster, app, number)
+	return step
 }
 
 // OutlineTrial is the same for Rehearse, of one submission.

@@ -85,6 +85,8 @@ type View struct {
 	PeerAlerts  func(now time.Time) []api.Alert
 	// Holder, if set, is the number of the computer in a place of the group.
 	Holder func(place int) int
+	// Another, if set, gives a view of the same moment for another goroutine.
+	Another func() *View
 	// Shared is made by the first call of For, if it is not set.
 	Shared *Shared
 
