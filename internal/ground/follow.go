@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"lodestar/internal/dtn/custody"
 	"lodestar/internal/ground/ledger"
 	"lodestar/internal/platform/agenda"
 	"lodestar/internal/platform/loop"
@@ -56,6 +57,9 @@ type siteWork struct {
 func newFollower(g *Ground) *follower {
 	f := &follower{g: g, pending: map[string]*siteWork{}, offered: map[string]map[string]message.Priority{}}
 	f.agenda = agenda.New(g.loop, pairsASlice, f.work)
+	f.agenda.Group = func(cluster string) uint64 {
+		return custody.RegionNumber(g.config.Node, g.ledger.Fleet().Node(cluster))
+	}
 	f.aftermath, f.later = map[string][]ledger.Change{}, newPutOff(g.loop, f.reportsWait, func(clusters []string) {
 		for _, cluster := range clusters {
 			if f.aftermath[cluster] != nil {

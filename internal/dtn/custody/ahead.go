@@ -14,12 +14,13 @@ func (n *Node) CanSendAhead(to contact.Node) bool {
 	if cluster == nil || cluster.Region == nil {
 		return false
 	}
+	now := n.links.Now()
 	for k, way := 0, []*fleet.Site{cluster}; k < len(way); k++ {
 		if f.HasTerms(f.Ground, way[k]) || f.HasTerms(way[k], f.Ground) {
 			return false
 		}
 		for _, relay := range cluster.Region.Relays {
-			if _, linked := f.NextContact(relay, way[k], n.links.Now()); !linked {
+			if _, linked := f.NextContact(relay, way[k], now); !linked {
 				continue
 			}
 			if f.HasTerms(relay, way[k]) || f.HasTerms(way[k], relay) {

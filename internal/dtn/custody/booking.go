@@ -44,11 +44,30 @@ type regionState struct {
 	outdated uint64
 	// working is set while it waits for a worker, or one books it.
 	working bool
+	// idle is set if the latest booking found nothing to send, and nothing has stirred it since.
+	idle bool
 	// reviewed is when its clusters were last looked at for dormant and stalled jobs.
 	reviewed time.Duration
 }
 
-func (s *regionState) outdate() { s.outdated, s.order = s.changes, s.order.Expired() }
+func (s *regionState) outdate() { s.outdated, s.order, s.idle = s.changes, s.order.Expired(), false }
+
+func (s *regionState) need() need {
+	switch {
+	case s.bookedAt < s.pressing:
+		return forUrgentWork
+	case !s.idle:
+		return forWork
+	}
+	return forNewsAlone
+}
+
+// stir is for news that is likely to give a region something to send.
+func stir(n *Node, r *fleet.Region) {
+	state := n.state(r)
+	state.idle = false
+	n.bookers.hurry(state, state.need())
+}
 
 // lane is one region's part of a neighbour's queue. Only a relay that is a guest in some region has several.
 type lane struct {
@@ -223,10 +242,7 @@ func (n *Node) bookApart(r *fleet.Region) {
 		return
 	}
 	state.working = true
-	n.bookers.add(state, apartBooking{r.Jobs(), func() (*schedule.Input, func(schedule.Round)) { return beginBooking(n, r, state) }})
-	if state.bookedAt < state.pressing {
-		n.bookers.hurry(state)
-	}
+	n.bookers.add(state, apartBooking{r.Jobs(), func() (*schedule.Input, func(schedule.Round)) { return beginBooking(n, r, state) }, state.need()})
 }
 
 // beginBooking gives nothing if the fleet has changed, and the region with it.
@@ -236,6 +252,8 @@ func beginBooking(n *Node, r *fleet.Region, state *regionState) (*schedule.Input
 	}
 	in, changes, plan := n.input(r), state.changes, n.fleet.Plan
 	contacts := map[*fleet.Site]time.Time{}
+	// Only the ground has regions enough to be kept busy by them. A relay's news is of pieces that it can send on.
+	state.idle = n.fleet.Self == n.fleet.Ground
 	for _, s := range r.Peers {
 		n.peers[s.Node].lane(r).meanwhile, contacts[s] = map[*pieces.Patch]span.Set{}, s.Contact.Start
 	}
@@ -249,6 +267,7 @@ func beginBooking(n *Node, r *fleet.Region, state *regionState) (*schedule.Input
 				delete(made.Queues, s)
 			}
 		}
+		state.idle = state.idle && plan == n.fleet.Plan
 		if plan == n.fleet.Plan {
 			n.takeRound(r, made, changes)
 		}
@@ -268,6 +287,7 @@ func (n *Node) takeRound(r *fleet.Region, made schedule.Round, changes uint64) {
 	state.order, state.booking, state.bookedAt = made.Order, made.Booking, changes
 	for _, s := range r.Peers {
 		if q, ok := made.Queues[s]; ok {
+			state.idle = state.idle && len(q.Parcels) == 0
 			n.setQueue(n.peers[s.Node], r, q, changes)
 		}
 	}
@@ -278,6 +298,7 @@ func (n *Node) startAfresh(peer *peer) {
 	for _, r := range peer.Regions {
 		state := n.state(r)
 		peer.lane(r).fresh, state.order = false, state.order.Expired()
+		stir(n, r)
 	}
 }
 

@@ -64,3 +64,22 @@ func TestAWideGroundsWorkersPassOnlyWhatThePresentKeysSigned(t *testing.T) {
 		t.Errorf("the outcomes are %v, and the ground has got %q", outcomes, got)
 	}
 }
+
+func TestAWideGroundsLoopChecksNoneOfASiblingsNotices(t *testing.T) {
+	t.Parallel()
+	net := newNetwork(t, 1e9, []window{{a: ground, b: 10, start: 100, end: 101}})
+	net.runUntil(1)
+	n, taken := net.nodes[ground], 0
+	n.fleet.Bounds.Crowded = 1
+	signed := net.nodes[10].flood.SignOnce(message.Slot{Kind: message.KindReport, From: 10, To: ground}, []byte("report"))
+	const many = 10_000
+	for range many {
+		n.endpoint.Checker.Receive(signed, nil, func(error) { taken++ })
+	}
+	if taken > 0 {
+		t.Errorf("the loop has checked %d itself", taken)
+	}
+	if net.runUntil(2); taken != many {
+		t.Errorf("%d were taken in", taken)
+	}
+}

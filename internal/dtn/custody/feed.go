@@ -40,6 +40,7 @@ func (n *Node) isTrunk(to *fleet.Site) bool {
 func missed(n *Node, to *fleet.Site) {
 	for _, r := range to.Regions {
 		n.peers[to.Node].lane(r).missed = true
+		stir(n, r)
 	}
 	n.changed(to)
 }

@@ -6,6 +6,7 @@ import (
 
 	"lodestar/internal/content/digest"
 	"lodestar/internal/dtn/contact"
+	"lodestar/internal/dtn/link"
 	"lodestar/internal/dtn/pieces"
 	"lodestar/internal/dtn/span"
 	"lodestar/internal/platform/sorted"
@@ -47,7 +48,7 @@ func (f *Fleet) Detach(r *Region) *Detached {
 	d.Restarts.Count *= d.heard() / f.heard()
 	for _, s := range d.Sites {
 		s.Onward, s.told, s.Jobs, s.Landed, s.Regions, s.Region = d.onward(s), nil, nil, nil, nil, nil
-		s.presumed, s.Ways, s.Ahead = maps.Clone(s.presumed), maps.Clone(s.Ways), nil
+		s.presumed, s.Ways, s.Ahead = maps.Clone(s.presumed), d.ways(s), nil
 	}
 	for _, s := range d.Region.Clusters {
 		s.Region = d.Region
@@ -79,6 +80,20 @@ func (d *Detached) onward(from *Site) []*Site {
 		return d.copies(from.Onward)
 	}
 	return slices.DeleteFunc(sorted.Values(d.Sites), func(s *Site) bool { return !from.sendsTo(s) })
+}
+
+// ways copies a site's to the region's sites. The ground has some to every relay.
+func (d *Detached) ways(from *Site) map[contact.Node][]link.Way {
+	if len(from.Ways) <= len(d.Sites) {
+		return maps.Clone(from.Ways)
+	}
+	ways := map[contact.Node][]link.Way{}
+	for node := range d.Sites {
+		if some, known := from.Ways[node]; known {
+			ways[node] = some
+		}
+	}
+	return ways
 }
 
 func (d *Detached) job(j *Job, cluster *Site) *Job {

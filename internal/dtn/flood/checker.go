@@ -12,7 +12,8 @@ const (
 	// A worker checks checkedTogether notices at most, which also bounds the turn in which they are stored.
 	checkedTogether = 64
 	mostCheckers    = 4
-	// Past mostUnchecked, the loop checks for itself. That slows its reading, and so the senders.
+	// Past mostUnchecked from links, the loop checks for itself. That slows its reading, and so the senders.
+	// A sibling keeps its own pace, and after a restart has several notices to give for each site.
 	mostUnchecked = 8192
 	// earlyBytes bounds the notices that are kept in case their key comes.
 	earlyBytes = 1 << 20
@@ -27,6 +28,8 @@ type Checker struct {
 	// waiting have no worker yet. batches have or had one, oldest first, and end in that order.
 	waiting []*arrival
 	batches []*checkBatch
+	// fromLinks counts those of waiting.
+	fromLinks int
 	// latest has each slot's last notice that is being verified. A follower gets most twice.
 	latest map[message.Slot]*arrival
 	// early did not verify, oldest first, and have earlySize bytes.
@@ -72,13 +75,17 @@ func (c *Checker) ReceivePart(signed []byte, via *fleet.Site, answer func(accept
 	}
 	a := &arrival{held: &Notice{Notice: opened, Signed: signed}, via: via, done: done, answer: answer}
 	wide := f.fleet.Self == f.fleet.Ground && len(f.fleet.Sites) > f.fleet.Bounds.Crowded
-	if known := f.held(opened.Slot); !wide || len(c.waiting) >= mostUnchecked || answer != nil && len(signed) > largestPart || known != nil && bytes.Equal(known.Signed, signed) {
+	full := via != nil && c.fromLinks >= mostUnchecked
+	if known := f.held(opened.Slot); !wide || full || answer != nil && len(signed) > largestPart || known != nil && bytes.Equal(known.Signed, signed) {
 		c.finish(a, false)
 		return
 	}
 	ahead := c.latest[opened.Slot]
 	a.repeat = ahead != nil && bytes.Equal(ahead.held.Signed, signed)
 	c.waiting, c.latest[opened.Slot] = append(c.waiting, a), a
+	if via != nil {
+		c.fromLinks++
+	}
 	c.dispatch()
 }
 
@@ -88,6 +95,11 @@ func (c *Checker) dispatch() {
 		count, trust := min(len(c.waiting), checkedTogether), c.flood.config.Trust
 		batch := &checkBatch{arrivals: c.waiting[:count:count], charters: c.flood.charters}
 		c.waiting, c.batches = c.waiting[count:], append(c.batches, batch)
+		for _, a := range batch.arrivals {
+			if a.via != nil {
+				c.fromLinks--
+			}
+		}
 		c.flood.loop.Go(func() {
 			for _, a := range batch.arrivals {
 				if !a.repeat {

@@ -74,7 +74,7 @@ func New(config Config) *Flood {
 	}
 	f.parts = parts{waiting: map[string]*Notice{}, handed: map[string]func(){}, refusing: map[contact.Node]bool{}}
 	f.outbox = outbox{
-		posted: map[message.Slot]*posting{}, byAddressee: map[contact.Node]map[*posting]bool{}, unsigned: newUnsigned(),
+		posted: map[message.Slot]*posting{}, byAddressee: map[contact.Node]map[*posting]bool{}, unsigned: newUnsigned(), signer: signer{flood: f},
 		alarm: loop.NewAlarm(f.loop, func() { f.signPosted(false) }), retry: loop.NewAlarm(f.loop, f.retry),
 	}
 	return f
@@ -113,6 +113,7 @@ func (f *Flood) Handle(kind message.Kind, receive func(notice message.Notice, do
 // form that an older program would act on, and only a cutoff above those makes them drop them.
 func (f *Flood) Rechartered(newKey bool, raised map[contact.Node]bool) {
 	f.charters++
+	f.outbox.signer.takeBack()
 	f.outbox.wakeAll()
 	if newKey {
 		f.signAgain()

@@ -42,6 +42,7 @@ type outbox struct {
 	// byAddressee indexes those that wait for a signature.
 	byAddressee map[contact.Node]map[*posting]bool
 	unsigned
+	signer signer
 	// queued counts all that have come to wait.
 	queued       uint64
 	stamp        message.Stamp
@@ -236,6 +237,7 @@ func (f *Flood) signPosted(all bool) {
 	now := f.loop.Elapsed()
 	switch {
 	case all:
+		f.outbox.signer.takeBack()
 		f.outbox.wakeAll()
 	case f.fleet.Self == f.fleet.Ground:
 		f.outbox.wakeDue(now)
@@ -243,34 +245,49 @@ func (f *Flood) signPosted(all bool) {
 		// A report's gap shortens with the news, and a site has few postings.
 		f.outbox.wakeDue(untilAContact)
 	}
-	var due []*posting
-	for _, l := range []*line{f.outbox.urgent, f.outbox.others} {
-		for taken, looked := 0, 0; l.Len() > 0 && (all || taken < signedInATurn && looked < mostHurried); looked++ {
-			p, _ := l.Min()
-			p.leaveLine()
-			switch wait := f.waitOf(p, now); {
-			case all || wait <= 0:
-				due, taken = append(due, p), taken+1
-			case wait < untilAContact:
-				f.outbox.rest(p, now+wait)
-			}
+	o := &f.outbox
+	apart := o.signer.isBusy() || !all && f.fleet.Self == f.fleet.Ground && o.others.Len() > f.fleet.Bounds.Crowded
+	due := takeDue(f, o.urgent, signedInATurn, all)
+	if !apart {
+		due = append(due, takeDue(f, o.others, signedInATurn, all)...)
+	}
+	batch := stampAll(f, due)
+	f.loop.Each(len(batch), func(i int) { batch[i].held.Signed = message.Sign(batch[i].held.Notice, f.config.Trust) })
+	offerAll(f, batch)
+	if apart && !o.signer.isBusy() {
+		if batch := stampAll(f, takeDue(f, o.others, signedApart, false)); len(batch) > 0 {
+			o.signer.start(batch)
 		}
 	}
+	// The signer calls again when it has done.
+	if wait, some := o.next(now); some && (!o.signer.isBusy() || o.urgent.Len() > 0) {
+		o.alarm.Within(wait)
+	}
+}
+
+// takeDue takes the first postings of a line that may be signed now, or all. Those that it passes over rest, or are parked.
+func takeDue(f *Flood, l *line, most int, all bool) (due []*posting) {
+	now := f.loop.Elapsed()
+	for looked := 0; l.Len() > 0 && (all || len(due) < most && looked < mostHurried); looked++ {
+		p, _ := l.Min()
+		p.leaveLine()
+		switch wait := f.waitOf(p, now); {
+		case all || wait <= 0:
+			due = append(due, p)
+		case wait < untilAContact:
+			f.outbox.rest(p, now+wait)
+		}
+	}
+	return due
+}
+
+func stampAll(f *Flood, due []*posting) []stamped {
 	slices.SortFunc(due, func(a, b *posting) int { return cmp.Compare(a.turn, b.turn) })
-	var batch []stamped
+	batch := slices.Clip(f.outbox.signer.batch)
 	for _, p := range due {
 		batch = append(batch, stamped{p, f.stamp(p, batch)})
 	}
-	if wait, some := f.outbox.next(now); some {
-		f.outbox.alarm.Within(wait)
-	}
-	f.loop.Each(len(batch), func(i int) { batch[i].held.Signed = message.Sign(batch[i].held.Notice, f.config.Trust) })
-	for _, one := range batch {
-		// A charter before it may have retired its addressee.
-		if f.outbox.posted[one.slot] == one.posting {
-			f.offerSigned(one.posting, one.held)
-		}
-	}
+	return batch[len(batch)-len(due):]
 }
 
 const untilAContact time.Duration = math.MaxInt64

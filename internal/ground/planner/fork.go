@@ -29,11 +29,22 @@ type fork struct {
 	share float64
 }
 
+// forks are by the release that they lead to. Most have none, and are nil, since every pair of a site that is away has some.
+type forks map[digest.Sum]*fork
+
+func (f forks) of(release digest.Sum) (chosen fork, known bool) {
+	found, known := f[release]
+	if found != nil {
+		chosen = *found
+	}
+	return chosen, known
+}
+
 // forkOf chooses once for each release, and again only if the base is lost.
 // known is false while the releases are being compared.
 func (w *planning) forkOf(k int) (chosen fork, known bool) {
 	one, target := w.pair, w.pair.Intents[k].Release
-	chosen, known = one.forks[target]
+	chosen, known = one.forks.of(target)
 	if known && (chosen.base.IsZero() || w.precedes(chosen.base, k)) {
 		return chosen, true
 	}
@@ -43,15 +54,18 @@ func (w *planning) forkOf(k int) (chosen fork, known bool) {
 		return fork{}, false
 	}
 	if one.forks == nil {
-		one.forks = map[digest.Sum]fork{}
+		one.forks = forks{}
 	}
-	one.forks[target] = chosen
+	one.forks[target] = nil
+	if !chosen.base.IsZero() {
+		one.forks[target] = new(chosen)
+	}
 	return chosen, true
 }
 
 // forgetForks drops the choices for releases that no longer travel.
 func (w *planning) forgetForks() {
-	maps.DeleteFunc(w.pair.forks, func(target digest.Sum, _ fork) bool { return !w.intended(target) || slices.Contains(w.bases, target) })
+	maps.DeleteFunc(w.pair.forks, func(target digest.Sum, _ *fork) bool { return !w.intended(target) || slices.Contains(w.bases, target) })
 	if len(w.pair.forks) == 0 {
 		w.pair.forks = nil
 	}
@@ -207,7 +221,7 @@ func (w *planning) venture(k int) {
 func (w *planning) keepTip(goal int) {
 	one := w.pair
 	if goal >= 0 {
-		if release := one.Intents[goal].Release; one.forks[release].base.IsZero() && !slices.Contains(w.bases, release) {
+		if release := one.Intents[goal].Release; one.forks[release] == nil && !slices.Contains(w.bases, release) {
 			return // The path leads to a release that builds on the tip.
 		}
 	}

@@ -13,6 +13,9 @@ import (
 // of one rank the key that has waited for the most slices. The order in which keys are added
 // between two slices decides nothing, so they may come from a map.
 type Agenda[K cmp.Ordered] struct {
+	// Group, if set, brings together the keys that would otherwise be taken in their own order.
+	Group func(K) uint64
+
 	budget int
 	work   func(K) (cost int)
 	alarm  *loop.Alarm
@@ -22,16 +25,19 @@ type Agenda[K cmp.Ordered] struct {
 }
 
 type item[K cmp.Ordered] struct {
-	rank  int
-	since uint64
-	key   K
+	rank         int
+	since, group uint64
+	key          K
 }
 
 // New returns an empty agenda. A slice ends once its work has cost the budget.
 func New[K cmp.Ordered](l loop.Loop, budget int, work func(K) (cost int)) *Agenda[K] {
 	a := &Agenda[K]{budget: budget, work: work, items: map[K]item[K]{}}
 	a.order = btree.NewG(16, func(x, y item[K]) bool {
-		return cmp.Or(cmp.Compare(x.rank, y.rank), cmp.Compare(x.since, y.since), cmp.Compare(x.key, y.key)) < 0
+		if order := cmp.Or(cmp.Compare(x.rank, y.rank), cmp.Compare(x.since, y.since), cmp.Compare(x.group, y.group)); order != 0 {
+			return order < 0
+		}
+		return x.key < y.key
 	})
 	a.alarm = loop.NewAlarm(l, a.Slice)
 	return a
@@ -44,8 +50,12 @@ func (a *Agenda[K]) Add(key K, rank int) {
 	} else if waiting {
 		a.order.Delete(old)
 	}
-	a.items[key] = item[K]{rank, a.slices, key}
-	a.order.ReplaceOrInsert(a.items[key])
+	next := item[K]{rank: rank, since: a.slices, key: key}
+	if a.Group != nil {
+		next.group = a.Group(key)
+	}
+	a.items[key] = next
+	a.order.ReplaceOrInsert(next)
 	a.alarm.Spare()
 }
 

@@ -1,6 +1,7 @@
 package agenda_test
 
 import (
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -31,6 +32,24 @@ func TestPressingWorkPassesAndOtherCallbacksRunBetweenSlices(t *testing.T) {
 		a.Finish("g")
 	}).Start()
 	if w.Run(time.Second); done != "gbc|fdea" {
+		t.Error(done)
+	}
+}
+
+func TestKeysOfOneGroupAreTakenTogether(t *testing.T) {
+	w, done := world.New(1), ""
+	w.NewHost("node", func(p *world.Process) {
+		a := agenda.New(p, 2, func(key int) int {
+			done += strconv.Itoa(key)
+			return 1
+		})
+		a.Group = func(key int) uint64 { return uint64(key % 3) }
+		for key := range 8 {
+			a.Add(key, 1)
+		}
+		a.Add(8, 0)
+	}).Start()
+	if w.Run(time.Second); done != "803614725" {
 		t.Error(done)
 	}
 }

@@ -217,7 +217,8 @@ func (l *Loop) runSpare() (more bool) {
 
 // Each takes part in the work, so a busy computer makes it no slower than a plain loop.
 func (*Loop) Each(count int, work func(int)) {
-	const leastShare = 4
+	// Fewer are not worth waking a core for. More may each be long, as the copy of a region is.
+	const leastShared = 4
 	var taken atomic.Int64
 	var left sync.WaitGroup
 	left.Add(count)
@@ -227,7 +228,7 @@ func (*Loop) Each(count int, work func(int)) {
 			left.Done()
 		}
 	}
-	for range min(count/leastShare, cores.Count()) - 1 {
+	for helpers := min(count, cores.Count()) - 1; helpers > 0 && count >= leastShared; helpers-- {
 		go take()
 	}
 	take()
