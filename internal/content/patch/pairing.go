@@ -229,7 +229,7 @@ func sketch(data []byte) []uint64 {
 	}
 	for _, b := range data {
 		window = window<<4 + (uint64(b)+1)*0x9e3779b97f4a7c15
-		if hash := window * 0xbf58476d1ce4e5b9; hash < bound {
+		if hash := window * 0xbf58476d1ce4e5b9; hash < bound && !slices.Contains(least[max(len(least)-4, 0):], hash) {
 			least = append(least, hash)
 			if len(least) == 4*size {
 				trim()

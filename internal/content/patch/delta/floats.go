@@ -22,6 +22,9 @@ func (u Unit) suitsFloats(o Options) bool {
 	if u.Version < version.Second || len(target) > mostFloats || !floats.Likely(target) {
 		return false
 	}
+	if o.swift(u.Version, len(u.Data)) {
+		return !match.MostlyRepeats(u.Data, targetAt)
+	}
 	arena := u.arena()
 	defer arena.Free()
 	// With these costs, a segment must be all but exact.

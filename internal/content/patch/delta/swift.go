@@ -80,7 +80,7 @@ func encodeSwift(ctx context.Context, w io.Writer, u Unit, o Options) ([]Cost, e
 		level = zstd.SpeedBetterCompression
 	}
 	if kind != swiftExecutables || !s.alignExecutables(o.Hints) {
-		s.segments = match.Greedy(u.Data, u.targetAt(), o.Hints, s.pause)
+		s.segments = match.Greedy(u.Data, u.targetAt(), o.Hints, o.Raw, s.pause)
 	}
 	out, counts := s.split()
 	room := 0
@@ -116,13 +116,13 @@ func (s *swift) alignExecutables(hints []match.Hint) bool {
 	if references == nil {
 		return false
 	}
-	segments := match.Greedy(view, targetAt, hints, s.pause)
+	segments := match.Greedy(view, targetAt, hints, false, s.pause)
 	moves := references.Follow(temporary, segments)
 	moves.Learn(s.Data, segments)
 	s.pause()
 	s.Disk.Copy(view, s.Data)
 	moves.Rewrite(view, segments)
-	s.segments = match.Greedy(view, targetAt, hints, s.pause)
+	s.segments = match.Greedy(view, targetAt, hints, false, s.pause)
 	s.moves = references.Follow(s.memory, s.segments)
 	s.corrections = s.moves.Learn(s.Data, s.segments)
 	return true

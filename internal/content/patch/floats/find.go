@@ -37,10 +37,11 @@ func Likely(data []byte) bool {
 // cost estimates the bits a byte of data as numbers, from the spread of their exponents.
 func (f format) cost(data []byte) float64 {
 	width, mantissa := widths[f], mantissas[f]
-	exponents, sum := make([]int, 0, samples), 0
+	exponents, sum := make([]int, 0, 2*samples), 0
 	var tops [32]bool
 	var set uint32
-	for at := 0; at+width <= len(data); at += width * max(1, len(data)/width/samples|1) {
+	step := width * max(1, len(data)/width/samples|1)
+	for at := 0; at+width <= len(data); at += step {
 		if magnitude := f.load(data[at:]) & (f.signBit() - 1); magnitude != 0 {
 			exponents, sum = append(exponents, int(magnitude>>mantissa)), sum+int(magnitude>>mantissa)
 			tops[magnitude>>(mantissa-5)&31], set = true, set|magnitude
@@ -55,8 +56,9 @@ func (f format) cost(data []byte) float64 {
 	}
 	mean, spread := float64(sum)/float64(len(exponents)), 0.0
 	for _, exponent := range exponents {
-		spread += math.Abs(float64(exponent)-mean) / float64(len(exponents))
+		spread += math.Abs(float64(exponent) - mean)
 	}
+	spread /= float64(len(exponents))
 	// Read as bfloat16, a float16's exponent is eight times as spread and costs the same.
 	if mantissa != mantissas[half16] && (spread > 5 || mean < 64 || mean > 160) || spread > 4 && f == half16 {
 		return 8

@@ -107,7 +107,7 @@ func (s shape) ordinal(value uint32) int64 {
 
 func (s shape) number(ordinal int64) uint32 {
 	negative := ordinal >> 63
-	return uint32(ordinal^negative)<<s.zeros&(s.signBit-1) | uint32(negative)&s.signBit
+	return uint32(ordinal^negative)<<(s.zeros&31)&(s.signBit-1) | uint32(negative)&s.signBit
 }
 
 // class is the stream for the change to a number, in a group whose changes have some size.
@@ -128,6 +128,18 @@ func (f format) loadAll(into []uint32, data []byte) {
 	}
 	for i := range into {
 		into[i] = uint32(binary.LittleEndian.Uint16(data[2*i:]))
+	}
+}
+
+func (f format) storeAll(data []byte, values []uint32) {
+	if f == single32 {
+		for i, value := range values {
+			binary.LittleEndian.PutUint32(data[4*i:], value)
+		}
+		return
+	}
+	for i, value := range values {
+		binary.LittleEndian.PutUint16(data[2*i:], uint16(value))
 	}
 }
 
@@ -180,10 +192,9 @@ func (e *swiftEncoder) group(b block, at, n int) {
 			symbol, rest, width = change(s.ordinal(value) - s.ordinal(earlier[i]))
 		}
 		e.streams[class] = append(e.streams[class], symbol)
-		if width > 0 {
-			e.bits = e.bits.write(raw, rest, width)
-		}
+		w = w.write(raw, rest, width)
 	}
+	e.bits = w
 }
 
 // size gives a number's symbol, and the bits that go as they are: the low width of rest. So does change for a distance.
@@ -256,21 +267,11 @@ func signed(in *cursor.Cursor) int {
 type swiftDecoder struct {
 	source, target []byte
 	streams        [streamCount][]byte
-	// read is how far each stream has been.
+	// read is how far each stream of changed has been.
 	read   [streamCount]int
 	raw    bitReader
 	scale  int
 	failed bool
-}
-
-func (d *swiftDecoder) symbol(stream int) int {
-	at := d.read[stream]
-	d.read[stream]++
-	if at >= len(d.streams[stream]) {
-		d.failed = true
-		return 0
-	}
-	return int(d.streams[stream][at])
 }
 
 func (d *swiftDecoder) group(b block, at, n int) {
@@ -281,42 +282,83 @@ func (d *swiftDecoder) group(b block, at, n int) {
 	s, values := shapeOf(b), room[:n]
 	if b.based {
 		b.format.loadAll(values, d.source[at+b.shift:])
+		d.changed(s, values)
+	} else {
+		d.alone(s, values)
 	}
-	for i, earlier := range values {
-		if !b.based {
-			values[i] = d.size(streamAlone, s)
-		} else if class := s.class(earlier, d.scale); class == streamAfresh {
-			values[i] = d.size(class, s) ^ earlier&s.signBit
-		} else {
-			values[i] = s.number(s.ordinal(earlier) + d.change(class))
-		}
-	}
-	for i, value := range values {
-		b.format.store(d.target[at+i*widths[b.format]:], value)
-	}
+	b.format.storeAll(d.target[at:], values)
 }
 
-func (d *swiftDecoder) size(stream int, s shape) uint32 {
-	symbol := d.symbol(stream)
+// alone fills in numbers that have no earlier self.
+func (d *swiftDecoder) alone(s shape, values []uint32) {
+	symbols := d.streams[streamAlone]
+	if len(symbols) < len(values) {
+		d.failed = true
+		return
+	}
+	raw, at := d.raw.window()
+	offset, up, zeros, low, mask := d.scale-sizeBias, (s.mantissa-2)&31, s.zeros&31, s.low, s.signBit-1
+	for i, symbol := range symbols[:len(values)] {
+		if symbol>>1 >= sizeZero {
+			values[i], at = s.sized(symbol, d.scale, raw, at)
+			continue
+		}
+		// This is sized, with no call for all but a few numbers.
+		values[i] = -uint32(symbol&1)&s.signBit | (uint32(int(symbol>>1)+offset)<<up|raw.read(at, low)<<zeros)&mask
+		at += low
+	}
+	d.streams[streamAlone], d.raw.at = symbols[len(values):], d.raw.at&^7+at
+}
+
+// changed turns numbers into their later selves.
+func (d *swiftDecoder) changed(s shape, values []uint32) {
+	raw, at := d.raw.window()
+	scale := d.scale
+	for i, earlier := range values {
+		class := s.class(earlier, scale)
+		stream, next := d.streams[class], d.read[class]
+		if uint(next) >= uint(len(stream)) {
+			d.failed = true
+			return
+		}
+		symbol := stream[next]
+		d.read[class] = next + 1
+		if class == streamAfresh {
+			values[i], at = s.sized(symbol, scale, raw, at)
+			values[i] ^= earlier & s.signBit
+			continue
+		}
+		c, negative := changes[symbol>>1], -int64(symbol&1)
+		values[i] = s.number(s.ordinal(earlier) + (int64(c.least|raw.read(at, int(c.width))) ^ negative - negative))
+		at += int(c.width)
+	}
+	d.raw.at = d.raw.at&^7 + at
+}
+
+// sized undoes size, with the bits at a place. It also returns the place after them.
+func (s shape) sized(symbol byte, scale int, raw *bitWindow, at int) (value uint32, next int) {
 	sign := -uint32(symbol&1) & s.signBit
 	switch symbol >> 1 {
 	case sizeZero:
-		return sign
+		return sign, at
 	case sizeEscape:
-		return sign | d.raw.read(bits.Len32(s.signBit-1))
+		width := bits.Len32(s.signBit - 1)
+		return sign | raw.read(at, width), at + width
 	}
-	return sign | (uint32(symbol>>1+d.scale-sizeBias)<<(s.mantissa-2)|d.raw.read(s.low)<<s.zeros)&(s.signBit-1)
+	return sign | (uint32(int(symbol>>1)+scale-sizeBias)<<(s.mantissa-2)|raw.read(at, s.low)<<s.zeros)&(s.signBit-1), at + s.low
 }
 
-func (d *swiftDecoder) change(stream int) int64 {
-	symbol := d.symbol(stream)
-	size, negative := int64(symbol>>1), -int64(symbol&1)
-	if size >= direct {
-		rest := int(size-direct)>>2 + 2
-		size = (4|size&3)<<rest | int64(d.raw.read(rest))
+// changes undoes change: each symbol, less its sign, has its least distance and how many bits follow.
+var changes = func() (table [128]struct{ least, width uint32 }) {
+	for size := range uint32(len(table)) {
+		table[size].least = size
+		if size >= direct {
+			table[size].width = (size-direct)>>2 + 2
+			table[size].least = (4 | size&3) << table[size].width
+		}
 	}
-	return size ^ negative - negative
-}
+	return table
+}()
 
 // A stream is its length, and then its parts. Each is the length of its code and that code, which is
 // the part itself if as long, and one byte if all its bytes are that.
@@ -385,13 +427,25 @@ type bitReader struct {
 	at   int
 }
 
-func (r *bitReader) read(bits int) uint32 {
-	at := r.at
-	r.at += bits
-	if at>>3+8 > len(r.data) {
-		return 0
+// bitWindow has all the bits that one group may take. Its fixed size spares each read a check.
+type bitWindow [windowBytes + 8]byte
+
+const windowBytes = 8 * group
+
+// window returns the next bytes, with zeros past the end, and the place of the next bit among them.
+func (r *bitReader) window() (*bitWindow, int) {
+	rest := r.data[min(r.at>>3, len(r.data)):]
+	if len(rest) >= len(bitWindow{}) {
+		return (*bitWindow)(rest), r.at & 7
 	}
-	return uint32(binary.LittleEndian.Uint64(r.data[at>>3:]) >> (at & 7) & (1<<(bits&63) - 1))
+	padded := new(bitWindow)
+	copy(padded[:], rest)
+	return padded, r.at & 7
+}
+
+func (w *bitWindow) read(at, width int) uint32 {
+	from := at >> 3 & (windowBytes - 1)
+	return uint32(binary.LittleEndian.Uint64(w[from:from+8]) >> (at & 7) & (1<<(width&63) - 1))
 }
 
 func (r *bitReader) overrun() bool { return r.at>>3+8 > len(r.data) }

@@ -74,7 +74,7 @@ func gramsOf(places []*place) grams {
 	return g
 }
 
-// align finds the places' alignments in some chunks. Each goroutine searches a stripe of them.
+// align finds the places' alignments in some chunks. The goroutines take them in turn, since those of one file may be much slower to search than others.
 func align(ctx context.Context, places []*place, chunks []release.Chunk, source release.Source) error {
 	if len(chunks) == 0 || len(places) == 0 {
 		return nil
@@ -85,8 +85,8 @@ func align(ctx context.Context, places []*place, chunks []release.Chunk, source 
 		stripes[i] = make([]fit, len(places))
 		group.Go(offheap.Guarded(func() (err error) {
 			var data []byte
-			for _, chunk := range chunks[i*len(chunks)/workers : (i+1)*len(chunks)/workers] {
-				if data, err = source.Append(data[:0], chunk); err != nil || ctx.Err() != nil {
+			for at := i; at < len(chunks); at += workers {
+				if data, err = source.Append(data[:0], chunks[at]); err != nil || ctx.Err() != nil {
 					return cmp.Or(err, ctx.Err())
 				}
 				table.search(data, places, stripes[i])

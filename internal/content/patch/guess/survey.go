@@ -29,7 +29,7 @@ const (
 	// zippedAbove is the same for a zip, whose small members each have a header.
 	zippedAbove = 0.7
 	// workers is how many goroutines share a guess, since a deploy waits for it. It is fixed, so that the guess is.
-	workers = 4
+	workers = 8
 )
 
 // It cannot fail with these options.
