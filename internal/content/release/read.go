@@ -66,6 +66,14 @@ type pendingFile struct {
 	size int64
 }
 
+func (f pendingFile) cut(ctx context.Context, with *cutter) error {
+	reader, err := f.open()
+	if err != nil {
+		return err
+	}
+	return errors.Join(with.cut(ctx, f.node, reader, f.at), reader.Close())
+}
+
 // longCut is the size of a file that takes some 20 ms to cut.
 const longCut = 32 << 20
 
@@ -87,11 +95,7 @@ func cutAll(ctx context.Context, files []pendingFile, hashers *hashers) error {
 			cutter := cutter{hashers: hashers}
 			defer cutter.flush()
 			for file := range queue {
-				reader, err := file.open()
-				if err != nil {
-					return err
-				}
-				if err := errors.Join(cutter.cut(ctx, file.node, reader, file.at), reader.Close()); err != nil {
+				if err := file.cut(ctx, &cutter); err != nil {
 					return err
 				}
 			}
@@ -119,8 +123,28 @@ func walk(root string, visit func(name string, info fs.FileInfo) error) error {
 	})
 }
 
+// readDir cuts large files while it still looks for the rest, since that keeps only one core busy.
 func readDir(ctx context.Context, root string, files *tree, hashers *hashers) error {
-	var pending []pendingFile
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(1 + 4*workers())
+	group.Go(func() error {
+		var pending []pendingFile
+		err := listDir(ctx, root, files, func(file pendingFile) {
+			cutNow := func() error { return cutAll(ctx, []pendingFile{file}, hashers) }
+			if file.size < largeFile || !group.TryGo(cutNow) {
+				pending = append(pending, file)
+			}
+		})
+		if err != nil {
+			return err
+		}
+		return cutAll(ctx, pending, hashers)
+	})
+	return group.Wait()
+}
+
+// listDir adds a directory's entries, and tells found of each file, whose bytes it leaves unread.
+func listDir(ctx context.Context, root string, files *tree, found func(pendingFile)) error {
 	seen := map[inode]string{}
 	umasks := checkoutsAt(root)
 	err := walk(root, func(name string, info fs.FileInfo) error {
@@ -155,7 +179,7 @@ func readDir(ctx context.Context, root string, files *tree, hashers *hashers) er
 		}
 		if err == nil && node.kind == File {
 			seen[id] = name
-			pending = append(pending, pendingFile{node, func() (io.ReadCloser, error) { return os.Open(full) }, origin{path: full}, info.Size()})
+			found(pendingFile{node, func() (io.ReadCloser, error) { return os.Open(full) }, origin{path: full}, info.Size()})
 		}
 		return errors.Join(err, ctx.Err())
 	})
@@ -167,5 +191,5 @@ func readDir(ctx context.Context, root string, files *tree, hashers *hashers) er
 	}
 	umasks.undoPulls(ctx)
 	umasks.keepPrivate(ctx)
-	return cutAll(ctx, pending, hashers)
+	return nil
 }

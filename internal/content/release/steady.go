@@ -1,8 +1,10 @@
 package release
 
 import (
+	"cmp"
 	"io/fs"
 	"os"
+	"sync"
 	"time"
 )
 
@@ -37,13 +39,19 @@ func (s sighting) check() error {
 	return nil
 }
 
+// checkAll returns the first one's error.
 func checkAll(sightings []sighting) error {
-	for _, s := range sightings {
-		if err := s.check(); err != nil {
-			return err
-		}
+	errs := make([]error, workers())
+	var lanes sync.WaitGroup
+	for lane := range errs {
+		lanes.Go(func() {
+			for _, s := range sightings[lane*len(sightings)/len(errs) : (lane+1)*len(sightings)/len(errs)] {
+				errs[lane] = cmp.Or(errs[lane], s.check())
+			}
+		})
 	}
-	return nil
+	lanes.Wait()
+	return cmp.Or(errs...)
 }
 
 // CheckSteady looks once more at the large files, which may have grown during their upload.
