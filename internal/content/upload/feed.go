@@ -2,8 +2,6 @@ package upload
 
 import (
 	"context"
-	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -12,8 +10,8 @@ import (
 
 const (
 	leastFed = 1 << 20
-	// mostFed bounds the bytes that wait for one peer, and feedStreams the requests under way to it.
-	mostFed, feedStreams = 24 << 20, 4
+	// mostFed bounds the batches that wait for one peer, and feedStreams the requests under way to it.
+	mostFed, feedStreams = 64, 4
 	feedPatience         = 30 * time.Second
 )
 
@@ -43,19 +41,38 @@ func newFeed(peer Client, m *release.Manifest) *feed {
 	return r
 }
 
-// passOn does not keep the batch's body.
-func passOn(b batch, feeds []*feed) {
-	copied := sync.OnceValue(func() batch { return batch{slices.Clone(b.body), b.coding} })
+// sharedBuffer goes back to the pool once all its users have let go.
+type sharedBuffer struct {
+	*buffer
+	users atomic.Int32
+}
+
+func newSharedBuffer() *sharedBuffer {
+	s := &sharedBuffer{buffer: buffers.Get().(*buffer)}
+	s.users.Store(1)
+	return s
+}
+
+func (s *sharedBuffer) letGo() {
+	if s.users.Add(-1) == 0 {
+		buffers.Put(s.buffer)
+	}
+}
+
+// passOn takes a batch that lies in a buffer.
+func passOn(b batch, in *sharedBuffer, feeds []*feed) {
 	for _, r := range feeds {
 		if !r.failed.Load() && r.waiting.Load() < mostFed {
-			r.waiting.Add(int64(len(b.body)))
-			go r.send(copied())
+			r.waiting.Add(1)
+			in.users.Add(1)
+			go r.send(b, in)
 		}
 	}
 }
 
-func (r *feed) send(b batch) {
-	defer r.waiting.Add(-int64(len(b.body)))
+// send keeps the buffer after a failure, since the transport may still be reading it.
+func (r *feed) send(b batch, in *sharedBuffer) {
+	defer r.waiting.Add(-1)
 	<-r.turns
 	defer func() { r.turns <- struct{}{} }()
 	if r.failed.Load() {
@@ -65,5 +82,7 @@ func (r *feed) send(b batch) {
 	defer cancel()
 	if r.peer.postBatch(ctx, r.manifest, b) != nil {
 		r.failed.Store(true)
+		return
 	}
+	in.letGo()
 }

@@ -230,14 +230,14 @@ func (s *Server) withSession(serve func(*session, *http.Request) error) http.Han
 var errBadChunk = errors.New("a chunk does not match the manifest")
 
 func (s *Server) receive(upload *session, r *http.Request) error {
-	given := buffers.Get().(*buffer)
-	defer buffers.Put(given)
-	b, unread := readBatch(r, given)
+	given := newSharedBuffer()
+	defer given.letGo()
+	b, unread := readBatch(r, given.buffer)
 	if unread == nil {
 		s.mu.Lock()
 		feeds := upload.feeds
 		s.mu.Unlock()
-		passOn(b, feeds)
+		passOn(b, given, feeds)
 	}
 	inflated := buffers.Get().(*buffer)
 	defer buffers.Put(inflated)
