@@ -22,6 +22,9 @@ const (
 	piecePatience = time.Minute
 )
 
+// mostFound pieces are most of a unit. It has no memory of its own until they are all here.
+const mostFound = 48
+
 // piecesOf is as many as a patch can have.
 func piecesOf(patch message.Patch) int {
 	if patch.More {
@@ -42,7 +45,9 @@ type pieceStream struct {
 	size int64
 	// seen is the first piece that await has not found.
 	seen int
-	lost atomic.Bool
+	// found has those from next on that await has read, as far as mostFound.
+	found [][]byte
+	lost  atomic.Bool
 	// arrived is when it last had to wait.
 	arrived time.Time
 	// loan is nil unless machines may decode for it.
@@ -50,7 +55,7 @@ type pieceStream struct {
 }
 
 func (p *pieceStream) rewind() {
-	p.next, p.rest, p.size = 0, nil, 0
+	p.next, p.rest, p.size, p.found = 0, nil, 0, nil
 	p.lost.Store(false)
 	if p.loan != nil {
 		p.loan.Begin()
@@ -62,7 +67,7 @@ func (p *pieceStream) Read(buf []byte) (int, error) {
 		if p.next == p.count {
 			return 0, io.EOF
 		}
-		data, err := p.piece(p.next)
+		data, err := p.take()
 		if err != nil {
 			return 0, err
 		} else if len(data) == 0 {
@@ -73,6 +78,15 @@ func (p *pieceStream) Read(buf []byte) (int, error) {
 	n := copy(buf, p.rest)
 	p.rest = p.rest[n:]
 	return n, nil
+}
+
+func (p *pieceStream) take() ([]byte, error) {
+	if len(p.found) == 0 {
+		return p.piece(p.next)
+	}
+	data := p.found[0]
+	p.found[0], p.found = nil, p.found[1:]
+	return data, nil
 }
 
 func (p *pieceStream) piece(index int) ([]byte, error) {
@@ -99,8 +113,12 @@ func (p *pieceStream) await(size int) error {
 	}
 	end := min(p.count, p.next+message.PieceCount(int64(size-len(p.rest))))
 	for p.seen = max(p.seen, p.next); p.seen < end; p.seen++ {
-		if _, err := p.piece(p.seen); err != nil {
+		data, err := p.piece(p.seen)
+		if err != nil {
 			return err
+		}
+		if p.seen == p.next+len(p.found) && len(p.found) < mostFound {
+			p.found = append(p.found, data)
 		}
 	}
 	return nil

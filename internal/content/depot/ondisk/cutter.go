@@ -8,6 +8,7 @@ import (
 
 	"lodestar/internal/content/depot"
 	"lodestar/internal/content/digest"
+	"lodestar/internal/content/release"
 	"lodestar/internal/platform/disk/files"
 	"lodestar/internal/protocol/message"
 )
@@ -89,6 +90,7 @@ func (c *cutter) store(size int64, more bool) error {
 	}
 	defer part.Discard()
 	part.size, part.hashes, part.piece = size, make([]byte, len(plain)), nil
+	part.quick = make([]release.QuickSum, count)
 	var pieces errgroup.Group
 	pieces.SetLimit(cutterLanes)
 	for index := range count {
@@ -103,6 +105,7 @@ func (c *cutter) store(size int64, more bool) error {
 			}
 			key.Stream(index).XORKeyStream(data, data)
 			*(*digest.Sum)(part.hashes[index*sha256.Size:]) = message.PieceHash(data)
+			part.quick[index] = release.QuickSumOf(data)
 			_, err := part.file.WriteAt(data, at)
 			return err
 		})

@@ -170,11 +170,12 @@ func (d *Depot) follow(ctx context.Context, id digest.Sum, controller lan.Peer) 
 		if err != nil || malformed != nil || slices.ContainsFunc(page.Chunks, func(c release.Chunk) bool { return c.Size > release.MaxChunk }) {
 			return
 		}
+		pull := context.WithValue(ctx, abreastKey{}, len(page.Chunks) < batchChunks)
 		for _, peer := range append(page.Elders, controller) {
 			if slices.Contains(failed, peer) {
 				continue
 			}
-			if err = d.pullChunks(ctx, peer, id, d.store.Lacking(page.Chunks)); err == nil && len(d.store.Lacking(page.Chunks)) == 0 {
+			if err = d.pullChunks(pull, peer, id, d.store.Lacking(page.Chunks)); err == nil && len(d.store.Lacking(page.Chunks)) == 0 {
 				break
 			}
 			failed = append(failed, peer)

@@ -156,16 +156,21 @@ func (d *Depot) pullManifest(ctx context.Context, peer lan.Peer, id digest.Sum) 
 type chunkSource struct {
 	peer     lan.Peer
 	patience time.Duration
+	// abreast is set for a follower that has kept up with a draft, which packing would only slow.
+	abreast bool
 	// received counts chunks.
 	received atomic.Int64
 }
+
+// abreastKey has a pull's chunkSource.abreast in its context.
+type abreastKey struct{}
 
 // pullChunks takes whichever of some chunks of a release a peer has. Every member
 // asks in the same order, so they can be passed on as they arrive.
 func (d *Depot) pullChunks(ctx context.Context, peer lan.Peer, id digest.Sum, chunks []release.Chunk) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	source := &chunkSource{peer: peer, patience: stallTimeout}
+	source := &chunkSource{peer: peer, patience: stallTimeout, abreast: ctx.Value(abreastKey{}) == true}
 	if peer.Machine && d.config.Self.Machine {
 		source.patience = elderTimeout
 		go func(ctx context.Context) {
@@ -206,7 +211,10 @@ func (d *Depot) batchFor(chunks []release.Chunk) int {
 }
 
 func (d *Depot) pullBatch(ctx context.Context, source *chunkSource, id digest.Sum, chunks []release.Chunk) error {
-	asked, began := d.paces.packing(source.peer), time.Now()
+	asked, began := mayPack, time.Now()
+	if !source.abreast {
+		asked = d.paces.packing(source.peer)
+	}
 	path := fmt.Sprintf("chunks/%s?%s=%s", id, packingKey, asked)
 	response, err := d.request(ctx, source.patience, source.peer, http.MethodPost, path, wire.Encode(chunks))
 	if err != nil {

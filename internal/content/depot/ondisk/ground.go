@@ -1,6 +1,7 @@
 package ondisk
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
@@ -179,7 +180,11 @@ func (g *Ground) pullPatch(peer lan.Peer, id digest.Sum) error {
 		return err
 	}
 	defer draft.Discard()
-	if _, err := io.Copy(draft, response.Body); err != nil {
+	whole := bufio.NewWriterSize(draft, message.PieceSize) // TLS gives 16 KiB at a time, and small writes are dear
+	if _, err := io.Copy(whole, response.Body); err != nil {
+		return err
+	}
+	if err := whole.Flush(); err != nil {
 		return err
 	}
 	if draft.tree().PatchID() != id {

@@ -137,12 +137,14 @@ type pace struct {
 	bytes int64
 	took  time.Duration
 	began time.Time
+	// fast is set by one batch that no gigabit could have carried. The others were slow for want of processors, which packing would only add to.
+	fast bool
 }
 
 func (p *paces) packing(peer lan.Peer) packing {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if at := p.of[peer]; time.Since(at.began) < paceLife && at.bytes >= paceSample && float64(at.bytes) < slowStream*at.took.Seconds() {
+	if at := p.of[peer]; time.Since(at.began) < paceLife && !at.fast && at.bytes >= paceSample && float64(at.bytes) < slowStream*at.took.Seconds() {
 		return mustPack
 	}
 	return mayPack
@@ -162,7 +164,7 @@ func (p *paces) note(peer lan.Peer, bytes int64, took time.Duration) {
 	if time.Since(at.began) >= paceLife {
 		at = pace{began: time.Now()}
 	}
-	p.of[peer] = pace{at.bytes + bytes, at.took + took, at.began}
+	p.of[peer] = pace{at.bytes + bytes, at.took + took, at.began, at.fast || float64(bytes) > slowStream*fetchStreams*took.Seconds()}
 }
 
 const (

@@ -34,6 +34,7 @@ func TestOnlyAPeerThatHasBeenSlowIsAskedToPack(t *testing.T) {
 	slow, fast, brief := lan.Replica(0), lan.Replica(1), lan.Machine(0)
 	p.note(slow, paceSample, time.Second)
 	p.note(fast, paceSample, 10*time.Millisecond)
+	p.note(fast, paceSample, time.Minute) // its processors were busy
 	for range 100 {
 		p.note(brief, batchBytes/8, time.Second)
 	}

@@ -18,6 +18,7 @@ import (
 
 	"lodestar/internal/content/digest"
 	"lodestar/internal/content/patch"
+	"lodestar/internal/content/release"
 	"lodestar/internal/platform/cores"
 	"lodestar/internal/platform/disk/files"
 	diskpace "lodestar/internal/platform/disk/pace"
@@ -43,6 +44,8 @@ type storedPatch struct {
 	built time.Time
 	// tree is loaded at first use.
 	tree *pieceTree
+	// quick has the sum of each piece that this process has seen to be right, and otherwise zero. It is as long as tree.
+	quick []release.QuickSum
 }
 
 type pieceTree struct {
@@ -97,7 +100,7 @@ func (p *patches) pieceInto(buffer []byte, id digest.Sum, index int) (message.Pi
 			size := message.PieceLen(tree.size, index)
 			piece := tree.Piece(index, slices.Grow(buffer[:0], size)[:size])
 			_, err := file.ReadAt(piece.Data, int64(index)*message.PieceSize)
-			if proven, ok := piece.PatchID(); err == nil && ok && proven == id {
+			if err == nil && p.isRight(id, stored, piece) {
 				return piece, true
 			}
 		}
@@ -106,12 +109,30 @@ func (p *patches) pieceInto(buffer []byte, id digest.Sum, index int) (message.Pi
 	return message.Piece{}, false
 }
 
+// isRight hashes a piece only once, though each link and each other replica asks for it.
+func (p *patches) isRight(id digest.Sum, stored *storedPatch, piece message.Piece) bool {
+	quick := release.QuickSumOf(piece.Data)
+	p.mu.Lock()
+	known := stored.quick[piece.Index]
+	p.mu.Unlock()
+	if known == quick {
+		return true
+	}
+	if proven, ok := piece.PatchID(); !ok || proven != id {
+		return false
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	stored.quick[piece.Index] = quick
+	return true
+}
+
 func (p *patches) treeOf(id digest.Sum, stored *storedPatch, file *os.File) *pieceTree {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if stored.tree == nil {
 		if tree := readTree(file); tree != nil && tree.PatchID() == id {
-			stored.tree = tree
+			stored.tree, stored.quick = tree, make([]release.QuickSum, message.PieceCount(tree.size))
 		}
 	}
 	return stored.tree
@@ -212,6 +233,8 @@ type patchDraft struct {
 	growing sync.Mutex
 	hashes  []byte
 	cutter  *cutter
+	// quick, if it is not nil, is that of storedPatch.
+	quick []release.QuickSum
 	// largest are the files that cost the most.
 	largest []patch.Cost
 	// checkerFault is as in depot.Built.
@@ -289,7 +312,8 @@ func (p *patches) commit(draft *patchDraft) error {
 		return err
 	}
 	tree := draft.tree()
-	stored := &storedPatch{built: time.Now(), tree: tree}
+	stored := &storedPatch{built: time.Now(), tree: tree, quick: make([]release.QuickSum, message.PieceCount(tree.size))}
+	copy(stored.quick, draft.quick)
 	p.naming.RLock()
 	defer p.naming.RUnlock()
 	if err := draft.file.Commit(tree.PatchID().String()); err != nil {
