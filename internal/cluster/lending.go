@@ -109,6 +109,7 @@ func (l lending) cores() int {
 
 // lends is false for the machines of a small site that are controllers themselves.
 func (l lending) lends(machine int) bool {
-	controller := l.c.config.HostsAgent && machine < lan.Replicas
+	seats := l.c.keeper.Seats()
+	controller := l.c.config.HostsAgent && machine < lan.Replicas && (!seats.Alone || machine == seats.Holder(l.c.place))
 	return machine < l.c.config.Listening && !controller && !l.c.controls.excused(machine)
 }

@@ -45,3 +45,12 @@ func TestOnlyMachinesThatMayRunAnAppAreLentItsBytes(t *testing.T) {
 		equal(t, "the cores that are reported", s.leader().equipment().DecodeCores, cores)
 	}
 }
+
+func TestOnlyTheControllersOwnMachinesLendNothing(t *testing.T) {
+	t.Parallel()
+	for controllers, want := range map[int]string{1: "[false true true true]", 3: "[false false false true]"} {
+		c := smallSite(t, controllers, 4).controllers[0].Controller
+		c.config.Listening, c.config.HostsAgent = 4, true
+		equal(t, "the machines that lend", fmt.Sprint([]bool{lending{c}.lends(0), lending{c}.lends(1), lending{c}.lends(2), lending{c}.lends(3)}), want)
+	}
+}
