@@ -101,6 +101,7 @@ type uplink interface {
 type arrivals interface {
 	Needed() []digest.Sum
 	Progress(app string, release digest.Sum) (arrived, total int64)
+	LacksPieces(release digest.Sum) bool
 }
 
 // Controller is one of a cluster's three, or its only one.

@@ -23,11 +23,12 @@ const groundNode contact.Node = 1
 // fakeNode is a link with no delay. It offers each of the ground's notices
 // until some controller is done with it.
 type fakeNode struct {
-	site     *rig
-	process  *world.Process
-	active   bool
-	lift     uint64
-	handlers map[message.Kind]func(message.Notice, func())
+	lacksPieces bool
+	site        *rig
+	process     *world.Process
+	active      bool
+	lift        uint64
+	handlers    map[message.Kind]func(message.Notice, func())
 }
 
 type inbound struct {
@@ -82,6 +83,7 @@ func (n *fakeNode) Now() time.Time                                      { return
 func (n *fakeNode) TimeIsSeconded() bool                                { return false }
 func (n *fakeNode) Needed() []digest.Sum                                { return nil }
 func (n *fakeNode) Progress(string, digest.Sum) (arrived, total int64)  { return 1, 4 }
+func (n *fakeNode) LacksPieces(digest.Sum) bool                         { return n.lacksPieces }
 
 func (n *fakeNode) Handle(kind message.Kind, receive func(message.Notice, func())) {
 	n.handlers[kind] = receive

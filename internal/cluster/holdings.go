@@ -24,6 +24,8 @@ import (
 const (
 	leaderPatience   = time.Second
 	followerPatience = 5 * time.Second
+	// lackingPatience is for one that has missed a piece, which nobody sends again once a peer has the release.
+	lackingPatience = 100 * time.Millisecond
 )
 
 const (
@@ -397,6 +399,9 @@ func (h *holdings) copy(release digest.Sum) {
 	}
 	if job.busy {
 		return
+	}
+	if job.failures == 0 && c.intake.LacksPieces(release) {
+		job.due = min(job.due, c.loop.Elapsed()+c.wall(lackingPatience))
 	}
 	if left := job.due - c.loop.Elapsed(); left > 0 {
 		h.alarm.Within(left)

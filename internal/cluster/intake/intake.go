@@ -142,6 +142,19 @@ func (in *Intake) Progress(app string, release digest.Sum) (arrived, total int64
 	return arrived, total
 }
 
+// LacksPieces reports whether some of a release's patch is here, and some is not.
+func (in *Intake) LacksPieces(release digest.Sum) bool {
+	for _, job := range in.survey().shipment.Jobs {
+		for _, patch := range job.Patches {
+			if patch.Target == release.Short() {
+				arrived, whole := in.received(patch)
+				return arrived > 0 && !whole
+			}
+		}
+	}
+	return false
+}
+
 // leadingTo lists an app's patches as far as the one that builds a release, if any does.
 func leadingTo(shipment message.Shipment, app string, release digest.Sum) (patches []message.Patch) {
 	for _, job := range shipment.Jobs {
