@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"lodestar/api"
+	"lodestar/api/sampler"
 	"lodestar/internal/platform/exit"
 	"lodestar/internal/platform/nettest"
 )
@@ -21,7 +22,7 @@ import (
 // dial serves one replica for each handler. They share a certificate.
 func dial(t *testing.T, patience time.Duration, handlers ...http.HandlerFunc) *api.Client {
 	t.Helper()
-	config := api.ClientConfig{Token: " secret\r\n", Patience: patience}
+	config := api.ClientConfig{Token: " secret\r\n", Patience: patience, Sampler: sampler.New()}
 	for _, handler := range handlers {
 		server := nettest.NewServer(t, handler)
 		server.StartTLS()

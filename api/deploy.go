@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"lodestar/internal/content/digest"
-	"lodestar/internal/content/patch/guess"
 	"lodestar/internal/content/release"
 	"lodestar/internal/content/upload"
 )
@@ -208,9 +207,20 @@ func (c *Client) tryDeploy(ctx context.Context, submission Submission, artifacts
 	return measured, sampled, err
 }
 
+// Sampler reads a little of an artifact, so that a dry run can tell how small its patches will be. Package sampler has it.
+type Sampler interface {
+	// Sample is for the ground, of the chunks at some positions.
+	Sample(artifact *release.Artifact, lacked []uint32) ([]byte, error)
+	// GuessInstall is about the size of a patch from nothing.
+	GuessInstall(ctx context.Context, artifact *release.Artifact) (int64, error)
+}
+
 // guess samples an artifact as the ground does a saved one, against the nearest of some bases and any rivals that tie.
 // What cannot be guessed is left zero, which only makes the forecast cautious.
 func (c *Client) guess(ctx context.Context, artifact *release.Artifact, added map[string]int64, rivals []string) (guessed Guess) {
+	if c.sampler == nil {
+		return guessed
+	}
 	var nearest string
 	for _, base := range slices.Sorted(maps.Keys(added)) {
 		if added[base] > 0 && (nearest == "" || added[base] < added[nearest]) {
@@ -219,7 +229,7 @@ func (c *Client) guess(ctx context.Context, artifact *release.Artifact, added ma
 	}
 	sample := func(base string) (bytes int64, err error) {
 		err = c.steadily(ctx, c.home(artifact), func(l line) (err error) {
-			bytes, err = l.uploader().Guess(ctx, artifact.Manifest, artifact, base)
+			bytes, err = l.uploader().Guess(ctx, artifact.Manifest, base, func(lacked []uint32) ([]byte, error) { return c.sampler.Sample(artifact, lacked) })
 			return uploadError(err)
 		})
 		return bytes, err
@@ -242,7 +252,7 @@ func (c *Client) guess(ctx context.Context, artifact *release.Artifact, added ma
 	if len(from) > 0 {
 		guessed.From = from
 	}
-	guessed.Install, _, _ = guess.Patch(ctx, artifact.Manifest, nil, artifact)
+	guessed.Install, _ = c.sampler.GuessInstall(ctx, artifact)
 	return guessed
 }
 

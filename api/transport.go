@@ -44,6 +44,8 @@ type ClientConfig struct {
 	CACert []byte
 	// Patience is how long a request waits for the ground. Zero means 30 s.
 	Patience time.Duration
+	// Sampler is sampler.New(), or nil. Without it, a dry run forecasts as if every chunk that changed were sent whole.
+	Sampler Sampler
 }
 
 // Client talks to whichever ground replica answers. It is safe for concurrent use.
@@ -51,6 +53,7 @@ type Client struct {
 	routes   []route
 	http     *http.Client
 	patience time.Duration
+	sampler  Sampler
 	// silence is how long a replica may take before the next is asked too.
 	silence   time.Duration
 	preferred *atomic.Int32
@@ -69,7 +72,7 @@ func (r route) unpinned() route { return route{url: r.url} }
 
 // NewClient checks the configuration. It makes no connection.
 func NewClient(config ClientConfig) (*Client, error) {
-	client := &Client{patience: config.Patience, silence: hedgeAfter, preferred: new(atomic.Int32), proven: new(atomic.Pointer[proven]), answered: new(atomic.Pointer[answered])}
+	client := &Client{sampler: config.Sampler, patience: config.Patience, silence: hedgeAfter, preferred: new(atomic.Int32), proven: new(atomic.Pointer[proven]), answered: new(atomic.Pointer[answered])}
 	if client.patience == 0 {
 		client.patience = defaultPatience
 	}

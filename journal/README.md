@@ -175,7 +175,9 @@ To learn the design, begin with [custody](custody-by-state.md), [scheduling](sch
 - [Each cluster's own values](own-values.md)
 - [Bringing a Compose project](compose.md)
 - [Alerts: found from the views, noted in the ledger](alerts.md)
+- [The operators' commands on macOS and Windows](macos-and-windows.md)
 - [A logbook that comes unasked](logbook.md)
+- [Error lines that come unasked](error-lines.md)
 - [A budget for status and the logbook](status-budget.md)
 - [Warnings at submission](warnings.md)
 - [One verdict for each row, and one audit entry for each action](verdicts.md)

@@ -4,7 +4,7 @@ Each row has the last figure, and links to its method. A goal that is not here w
 
 ## 4.0
 
-**Not begun:** the plan stored by link; macOS and Windows, errors that come home unasked, a site of three with one dead, and updating the machines themselves.
+**Not begun:** the plan stored by link. **Left out whole,** as the order of work allowed: a site of three that starts with one dead, and updating the machines themselves.
 
 | Goal | Result | What holds it |
 |---|---|---|
@@ -12,6 +12,7 @@ Each row has the last figure, and links to its method. A goal that is not here w
 | Fewer lines of rules in `ground/ledger` and `cluster` | Without tests, 13,844 became 14,315, and 28,904 became 30,614 | What serves 3.1 beside the new rules stays for one release. [Stamps](stamps.md) and [repeats](a-change-is-fixed.md) each took more lines than they replaced |
 | Every key can be replaced, and traffic keys change daily | [Not the root, and none by the calendar](rekeying.md#what-differs-from-the-plan-and-what-that-gives-up) | The root also signs passes and endorsements, and derives the API's authority. A daily key would give a thief no less |
 | A derived key is good only for a wiped node's upgrade | It is good for everything until it is revoked, and then for nothing | The ground would have to believe reports under a stolen key |
+| The operators' commands on macOS and Windows | [Both compile, and one ran under Wine](macos-and-windows.md). Git's part was tested only on Linux | No such computer |
 | `ledger/ties` | Not cut out | It needs `Step` and `Pair` moved out of the ledger first |
 | Each rule is drawn by the seeds, and judged by the fault run | Rule 2 has neither. Rules 3 and 6 have no rule of their own in the fault run | Not built yet |
 | No decision matches English | The ground still reads a note's words in three places, and so does part of the lab | Not built yet |

@@ -125,7 +125,7 @@ func Dir(dir string) (Tree, error) {
 		full := filepath.Join(dir, name)
 		if info.Mode().Type() == fs.ModeSymlink {
 			target, err := os.Readlink(full)
-			links[name] = path.Join(path.Dir(name), target)
+			links[name] = path.Join(path.Dir(name), filepath.ToSlash(target))
 			return err
 		}
 		if !info.IsDir() {

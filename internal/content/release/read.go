@@ -1,6 +1,7 @@
 package release
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -119,7 +120,7 @@ func walk(root string, visit func(name string, info fs.FileInfo) error) error {
 		if err != nil || name == "." {
 			return err
 		}
-		return visit(name, info)
+		return visit(filepath.ToSlash(name), info)
 	})
 }
 
@@ -147,8 +148,12 @@ func readDir(ctx context.Context, root string, files *tree, hashers *hashers) er
 func listDir(ctx context.Context, root string, files *tree, found func(pendingFile)) error {
 	seen := map[inode]string{}
 	umasks := checkoutsAt(root)
-	err := walk(root, func(name string, info fs.FileInfo) error {
-		if leftOut := files.leavesOut(name); leftOut && info.IsDir() {
+	foreign, err := foreignAt(ctx, files.system, root)
+	if err != nil {
+		return err
+	}
+	err = walk(root, func(name string, info fs.FileInfo) error {
+		if leftOut := files.leavesOut(name) || foreign.isLitter(name); leftOut && info.IsDir() {
 			return filepath.SkipDir
 		} else if leftOut {
 			return nil
@@ -158,17 +163,21 @@ func listDir(ctx context.Context, root string, files *tree, found func(pendingFi
 		if err != nil {
 			return err
 		}
-		if first, ok := seen[id]; ok {
-			return files.link(name, first)
-		}
 		var target string
 		if info.Mode()&fs.ModeSymlink != 0 {
 			if target, err = os.Readlink(full); err != nil {
 				return err
 			}
 		}
-		node, err := files.add(name, info.Mode(), info.Size(), target)
-		if err == nil && !files.verbatim {
+		mode, target, err := foreign.asOnLinux(ctx, name, info.Mode(), target)
+		if err != nil {
+			return err
+		}
+		if first, ok := seen[id]; ok {
+			return files.link(name, first)
+		}
+		node, err := files.add(name, mode, info.Size(), target)
+		if err == nil && !files.verbatim && !files.system.modeless {
 			umasks.undo(name, node, info)
 		}
 		if err == nil && node.kind != Symlink {
@@ -183,7 +192,7 @@ func listDir(ctx context.Context, root string, files *tree, found func(pendingFi
 		}
 		return errors.Join(err, ctx.Err())
 	})
-	if err != nil {
+	if err = cmp.Or(err, foreign.checkNames()); err != nil {
 		return err
 	}
 	if files.built.Dir, err = filepath.Abs(root); err != nil {

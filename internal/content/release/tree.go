@@ -39,12 +39,13 @@ type tree struct {
 	names int
 	// verbatim keeps what differs between checkouts.
 	verbatim  bool
+	system    system
 	built     Built
 	sightings []sighting
 }
 
 func newTree() *tree {
-	return &tree{nodes: map[string]*node{}, built: Built{Capabilities: map[string][]int{}}}
+	return &tree{system: thisSystem, nodes: map[string]*node{}, built: Built{Capabilities: map[string][]int{}}}
 }
 
 // add records an entry before its bytes are read, so limits are met early.

@@ -8,8 +8,9 @@ import (
 	"net/http"
 	"net/url"
 
+	"github.com/fxamacker/cbor/v2"
+
 	"lodestar/internal/content/digest"
-	"lodestar/internal/content/patch/guess"
 	"lodestar/internal/content/release"
 	"lodestar/internal/protocol/wire"
 )
@@ -22,18 +23,19 @@ const GuessPath = "/guess"
 const mostSample = 2 << 20
 
 type guessRequest struct {
-	Manifest []byte       `cbor:"1,keyasint"`
-	Sample   guess.Sample `cbor:"2,keyasint,omitempty"`
+	Manifest []byte          `cbor:"1,keyasint"`
+	Sample   cbor.RawMessage `cbor:"2,keyasint,omitempty"`
 }
 
 // Guess is about how large the patch from a base would be. It sends only a sample, and changes nothing.
-func (c Client) Guess(ctx context.Context, m *release.Manifest, source release.Source, base string) (int64, error) {
+// take gives that, encoded, of the chunks at some positions.
+func (c Client) Guess(ctx context.Context, m *release.Manifest, base string, take func(lacked []uint32) ([]byte, error)) (int64, error) {
 	query := "?base=" + url.QueryEscape(base)
 	lacked, err := c.ask(ctx, "/lacked"+query, m)
 	if err != nil {
 		return 0, err
 	}
-	sample, err := guess.Take(m, lacked, source)
+	sample, err := take(lacked)
 	if err != nil {
 		return 0, err
 	}
@@ -78,6 +80,10 @@ func (s *Server) serveLacked(w http.ResponseWriter, r *http.Request) {
 }
 
 func (s *Server) serveGuess(w http.ResponseWriter, r *http.Request) {
+	if s.Guess == nil {
+		http.NotFound(w, r)
+		return
+	}
 	base := s.readBase(w, r)
 	if base == nil {
 		return
@@ -87,8 +93,8 @@ func (s *Server) serveGuess(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, err.Error(), http.StatusBadRequest)
 		return
 	}
-	switch bytes, err := sample.Patch(r.Context(), target, base, s.store); {
-	case errors.Is(err, guess.ErrSample):
+	switch bytes, err := s.Guess(r.Context(), target, base, sample); {
+	case errors.Is(err, release.ErrInvalid):
 		http.Error(w, err.Error(), http.StatusBadRequest)
 	case err != nil:
 		http.Error(w, "this replica cannot read the base: "+err.Error(), http.StatusNotFound)
@@ -97,7 +103,7 @@ func (s *Server) serveGuess(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-func (s *Server) readGuess(body io.Reader) (*release.Manifest, guess.Sample, error) {
+func (s *Server) readGuess(body io.Reader) (*release.Manifest, []byte, error) {
 	data, err := io.ReadAll(body)
 	if err != nil {
 		return nil, nil, err

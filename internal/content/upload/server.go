@@ -37,6 +37,8 @@ type Server struct {
 	http.Handler
 	// Base finds the release that another is measured against. By default, only in the store.
 	Base func(context.Context, digest.Sum) (*release.Manifest, error)
+	// Guess, if set, judges a client's sample. One that is malformed gives release.ErrInvalid.
+	Guess func(ctx context.Context, target, base *release.Manifest, sample []byte) (int64, error)
 	// Plain invites no compression, which spares the client's processors.
 	Plain bool
 	// Stored, if set, is told of each release that is committed, with the positions of the chunks that its upload brought.

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"path"
-	"path/filepath"
 	"strings"
 
 	"lodestar/internal/content/release"
@@ -58,7 +57,7 @@ func follow(manifest *release.Manifest, name string) (entry release.Entry, found
 	for len(rest) > 0 {
 		next := path.Join(at, rest[0])
 		rest = rest[1:]
-		if !filepath.IsLocal(next) {
+		if next == ".." || strings.HasPrefix(next, "../") {
 			return entry, false, path.Join(next, path.Join(rest...))
 		}
 		entry, found = manifest.Find(next)

@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"lodestar/api"
+	"lodestar/api/sampler"
 	"lodestar/internal/platform/exit"
 )
 
@@ -98,7 +99,7 @@ func (c credentials) reaches(other credentials) bool {
 }
 
 func (c credentials) client() (*api.Client, error) {
-	return api.NewClient(api.ClientConfig{URLs: strings.Split(c.Addr, ","), Spread: true, Token: c.Token, CACert: []byte(c.CACert)})
+	return api.NewClient(api.ClientConfig{URLs: strings.Split(c.Addr, ","), Spread: true, Token: c.Token, CACert: []byte(c.CACert), Sampler: sampler.New()})
 }
 
 func credentialsPath() (string, error) {

@@ -61,6 +61,9 @@ func (o *waitOptions) saveFiles(ctx context.Context, term *terminal, client *api
 }
 
 func writeWhole(target string, write func(io.Writer) error) error {
+	if !filepath.IsLocal(filepath.Base(target)) { // as NUL and a:b are not on Windows
+		return fmt.Errorf("%s cannot be a file's name on this system", filepath.Base(target))
+	}
 	if err := os.MkdirAll(filepath.Dir(target), 0o750); err != nil {
 		return err
 	}

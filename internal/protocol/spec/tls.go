@@ -1,7 +1,7 @@
 package spec
 
 import (
-	"path/filepath"
+	"path"
 
 	"lodestar/internal/platform/yamlfile"
 )
@@ -18,9 +18,9 @@ func (t TLS) Validate() error { return t.check("") }
 func (t TLS) check(prefix string) error {
 	const text = "an absolute path on the ground's computers is needed, such as /etc/lodestar/%s"
 	switch {
-	case !filepath.IsAbs(t.Certificate):
+	case !path.IsAbs(t.Certificate):
 		return yamlfile.Field(prefix+"certificate", text, "fullchain.pem")
-	case !filepath.IsAbs(t.Key):
+	case !path.IsAbs(t.Key):
 		return yamlfile.Field(prefix+"key", text, "privkey.pem")
 	}
 	return nil

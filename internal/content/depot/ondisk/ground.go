@@ -15,6 +15,7 @@ import (
 	"lodestar/internal/content/depot"
 	"lodestar/internal/content/digest"
 	"lodestar/internal/content/patch"
+	"lodestar/internal/content/patch/guess"
 	"lodestar/internal/content/related"
 	"lodestar/internal/content/release"
 	"lodestar/internal/content/upload"
@@ -71,6 +72,7 @@ func openGround(config Config, grace time.Duration) (*Ground, error) {
 		return nil, errors.Join(err, d.Close())
 	}
 	g.uploads = upload.NewServer(d.store, g.commitUpload, func() { d.garbage.Store(true) })
+	g.uploads.Guess = guess.Judge(d.store)
 	g.uploads.Base, g.fed = g.baseManifest, fedUploads(g)
 	g.uploads.Admit = func(m *release.Manifest, lacking int64) error {
 		g.fits(m, lacking, m.Size()) // An urgent one may take the reserve.

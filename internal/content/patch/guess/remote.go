@@ -2,11 +2,12 @@ package guess
 
 import (
 	"context"
-	"errors"
+	"fmt"
 	"slices"
 
 	"lodestar/internal/content/patch/container"
 	"lodestar/internal/content/release"
+	"lodestar/internal/protocol/wire"
 )
 
 // Sample is all that a guess reads of its target: half a megabyte at most. With it,
@@ -28,7 +29,7 @@ type sampledPlace struct {
 }
 
 // ErrSample is returned for a sample that Take did not make.
-var ErrSample = errors.New("the sample is malformed")
+var ErrSample = fmt.Errorf("%w: the sample is malformed", release.ErrInvalid)
 
 // Take samples the target's chunks at some positions: those that a base lacks.
 func Take(target *release.Manifest, lacked []uint32, source release.Source) (Sample, error) {
@@ -69,4 +70,15 @@ func (sample Sample) Patch(ctx context.Context, target, base *release.Manifest, 
 	}
 	found, err := s.guess(ctx)
 	return found.Bytes, err
+}
+
+// Judge gives Sample.Patch for samples as they are sent. An empty one is left out.
+func Judge(source release.Source) func(ctx context.Context, target, base *release.Manifest, encoded []byte) (int64, error) {
+	return func(ctx context.Context, target, base *release.Manifest, encoded []byte) (int64, error) {
+		sample, err := wire.Decode[Sample](encoded)
+		if err != nil && len(encoded) > 0 {
+			return 0, ErrSample
+		}
+		return sample.Patch(ctx, target, base, source)
+	}
 }
