@@ -81,6 +81,8 @@ type cutter struct {
 	hashers *hashers
 	slab    *slab
 	used    int
+	// stop, if set, is told the offset at which each chunk ends, and may end the file there.
+	stop func(end int64) bool
 }
 
 func (c *cutter) cut(ctx context.Context, file *node, reader io.Reader, at origin) error {
@@ -106,6 +108,9 @@ func (c *cutter) cut(ctx context.Context, file *node, reader io.Reader, at origi
 			file.chunks = append(file.chunks, chunk)
 			c.slab.cuts = append(c.slab.cuts, cut{chunk, data[:size], at})
 			data, c.used, at.offset = data[size:], c.used+size, at.offset+int64(size)
+			if c.stop != nil && c.stop(at.offset) {
+				return nil
+			}
 		}
 		carried = data
 	}

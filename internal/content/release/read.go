@@ -131,7 +131,7 @@ func readDir(ctx context.Context, root string, files *tree, hashers *hashers) er
 	group.Go(func() error {
 		var pending []pendingFile
 		err := listDir(ctx, root, files, func(file pendingFile) {
-			cutNow := func() error { return cutAll(ctx, []pendingFile{file}, hashers) }
+			cutNow := func() error { return cutInSections(ctx, file, min(1+int(file.size/leastSection), workers()), hashers) }
 			if file.size < largeFile || !group.TryGo(cutNow) {
 				pending = append(pending, file)
 			}

@@ -39,12 +39,19 @@ func WriteBeside(ctx context.Context, dir string, m *Manifest, source Source, ke
 		return err
 	}
 	defer root.Close()
+	// A manifest has no link on the way to an entry, so the kernel may follow these paths in one call. Root takes two for each name.
+	top := &folder{root: root}
+	defer top.close()
+	topFD, _, err := top.enter(".")
+	if err != nil {
+		return err
+	}
 	for _, entry := range m.entries {
 		if entry.Kind != Dir {
 			continue
 		}
-		if err := root.Mkdir(entry.Path, 0o700); err != nil {
-			return err
+		if err := unix.Mkdirat(topFD, entry.Path, 0o700); err != nil {
+			return top.about("mkdir", entry.Path, err)
 		}
 	}
 	twins, made := kept.twinsOf(root, m), make([]bool, len(m.entries))
@@ -60,7 +67,7 @@ func WriteBeside(ctx context.Context, dir string, m *Manifest, source Source, ke
 		return err
 	}
 	if err := eachSpan(ctx, m, func() (func(span) error, func()) {
-		c, buf := &folder{root: root}, make([]byte, MaxChunk)
+		c, buf := &folder{root: root}, make([]byte, 2*MaxChunk)
 		return func(s span) error {
 			if entry := &m.entries[s.index]; entry.Kind == File && !made[s.index] {
 				return c.about("write", entry.Path, s.write(c, entry, source, buf))
@@ -82,8 +89,8 @@ func WriteBeside(ctx context.Context, dir string, m *Manifest, source Source, ke
 	}
 	for i, entry := range slices.Backward(m.entries) {
 		if entry.Kind == Dir || len(entry.Chunks) > spanChunks && !made[i] {
-			if err := root.Chmod(entry.Path, fileMode(entry.Mode)); err != nil {
-				return err
+			if err := unix.Fchmodat(topFD, entry.Path, entry.Mode, 0); err != nil {
+				return top.about("chmod", entry.Path, err)
 			}
 		}
 	}
@@ -106,9 +113,12 @@ func (s span) write(c *folder, entry *Entry, source Source, buf []byte) (err err
 		return err
 	}
 	defer func() { err = cmp.Or(err, unix.Close(file)) }()
-	for _, chunk := range s.chunks {
-		if buf, err = source.Append(buf[:0], chunk); err != nil {
-			return err
+	for rest := s.chunks; len(rest) > 0; {
+		// The kernel takes long writes in fewer, larger pages.
+		for buf = buf[:0]; len(rest) > 0 && len(buf)+int(rest[0].Size) <= cap(buf); rest = rest[1:] {
+			if buf, err = source.Append(buf, rest[0]); err != nil {
+				return err
+			}
 		}
 		if err := writeSparse(file, buf, s.offset); err != nil {
 			return err
