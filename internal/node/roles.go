@@ -265,8 +265,9 @@ func (p *process) startController(ctx context.Context) error {
 const keeperReserve = 1 << 20
 
 func (p *process) startAgent(ctx context.Context) error {
-	// The machine's cores are its apps'.
-	runtime.GOMAXPROCS(min(4, runtime.GOMAXPROCS(0)))
+	// The machine's cores are its apps'. Beyond four, it leaves them a quarter even while it lays a release out.
+	all := runtime.GOMAXPROCS(0)
+	runtime.GOMAXPROCS(min(all, max(4, all*3/4), 8))
 	if err := p.claimData(p.whoseInstances); err != nil {
 		return err
 	}
