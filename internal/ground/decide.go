@@ -244,6 +244,7 @@ func (d *decider) decide() {
 		return
 	}
 	queue := d.lanes[lane]
+	queue[0].wide = queue[0].wide && ledger.IsWide(d.ledger, queue[0].Command, d.wide)
 	if queue[0].wide {
 		d.decideApart(lane)
 		return

@@ -69,7 +69,7 @@ const mostRecording = 2 * mostDecided
 type inbox struct {
 	g       *Ground
 	waiting map[message.Slot]unread
-	// pressing are from sites with an urgent generation open, and pass line.
+	// pressing are from sites with an urgent generation open, and pass line. One that has gone there from line is in both.
 	pressing, line []message.Slot
 	recording      int
 	// later has the slots whose reports only confirm intents, while the leader is strained.
@@ -89,6 +89,8 @@ type unread struct {
 	since time.Duration
 	// aside is set while it is put off, and returned once it has been.
 	aside, returned bool
+	// pressing is set if its slot is in that line.
+	pressing bool
 }
 
 func newInbox(g *Ground) *inbox {
@@ -104,12 +106,14 @@ func newInbox(g *Ground) *inbox {
 func (in *inbox) add(notice unread) {
 	earlier, waits := in.waiting[notice.Slot]
 	notice.since = in.g.loop.Elapsed()
-	switch {
-	case waits && !earlier.aside:
-		notice.since = earlier.since
-	case in.recording > 0 && in.awaitsUrgently(notice.Slot.From):
-		in.pressing = append(in.pressing, notice.Slot)
-	default:
+	queued := waits && !earlier.aside
+	if queued {
+		notice.since, notice.pressing = earlier.since, earlier.pressing
+	}
+	switch behind := in.recording+len(in.line) > 0; {
+	case !notice.pressing && behind && in.awaitsUrgently(notice.Slot.From):
+		notice.pressing, in.pressing = true, append(in.pressing, notice.Slot)
+	case !queued:
 		in.line = append(in.line, notice.Slot)
 	}
 	in.waiting[notice.Slot] = notice
@@ -142,14 +146,30 @@ func (in *inbox) awaitsUrgently(from contact.Node) bool {
 
 // age is how long the next in line has waited. A replica that does not lead has no inbox.
 func (in *inbox) age() time.Duration {
-	if in == nil || len(in.line) == 0 {
+	if in == nil {
+		return 0
+	}
+	in.dropTaken()
+	if len(in.line) == 0 {
 		return 0
 	}
 	return in.g.loop.Elapsed() - in.waiting[in.line[0]].since
 }
 
+// dropTaken brings to the head of each line a slot that has a notice to be read.
+func (in *inbox) dropTaken() {
+	for _, line := range []*[]message.Slot{&in.pressing, &in.line} {
+		for ; len(*line) > 0; *line = (*line)[1:] {
+			if notice, waits := in.waiting[(*line)[0]]; waits && !notice.aside {
+				break
+			}
+		}
+	}
+}
+
 // hasNext keeps room for the pressing ones, which would otherwise wait for a decision of the others.
 func (in *inbox) hasNext() bool {
+	in.dropTaken()
 	if len(in.pressing) > 0 {
 		return in.recording < mostRecording+mostDecided
 	}
@@ -177,7 +197,7 @@ func (in *inbox) advance() {
 		case !news:
 			next.done()
 		case in.canWait(next, command):
-			next.aside = true
+			next.aside, next.pressing = true, false
 			in.waiting[next.Slot] = next
 			in.later.add(next.Slot)
 		default:

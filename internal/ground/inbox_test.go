@@ -105,3 +105,35 @@ func TestWhatFollowsASettledPairWaitsForTheOtherReports(t *testing.T) {
 		t.Errorf("once no report waits, they are %v", offered)
 	}
 }
+
+func TestAnUrgentSitesReportPassesThoughAnEarlierOneOfItsWaitsInLine(t *testing.T) {
+	s := newTrio(t, 3)
+	names, g := s.widen(2*mostRecording), s.leader().ground
+	last, read := names[len(names)-1], []string{}
+	report := func(name string, index uint64) {
+		heard := &ledger.Heard[message.Report]{Cluster: name, Body: message.Report{Epoch: 1, Index: index, Program: level.Top}}
+		g.inbox.add(unread{
+			Notice: message.Notice{Slot: message.Slot{Kind: message.KindReport, From: g.ledger.Fleet().Node(name)}}, done: func() {},
+			read: func(message.Notice) (ledger.Command, bool) {
+				read = append(read, name)
+				return ledger.Command{Report: heard}, true
+			},
+		})
+	}
+	g.inbox.recording = mostRecording
+	for _, name := range names {
+		report(name, 1)
+	}
+	urgent := lt.Deploy(1, last)
+	urgent.Priority = new(message.Urgent)
+	s.save(urgent)
+	report(last, 2)
+	if len(read) != 1 || read[0] != last {
+		t.Errorf("%d reports are read while the others wait", len(read))
+	}
+	g.inbox.recording -= mostRecording
+	s.Run(time.Minute)
+	if len(read) != len(names) || g.ledger.Site(last).Report.Index != 2 || g.inbox.age() != 0 {
+		t.Errorf("%d of %d were read, and the next has waited for %v", len(read), len(names), g.inbox.age())
+	}
+}

@@ -207,3 +207,23 @@ func TestOnlyClustersThatKnowEachOthersKeysOpenEachOthersWaves(t *testing.T) {
 		}
 	}
 }
+
+func TestARepeatedReleaseToAllWaitsForNoSecondSnapshot(t *testing.T) {
+	s := newTrio(t, 3)
+	deploy, g := lt.Deploy(1, s.widen(usualWide+1)...), s.leader().ground
+	command := ledger.Command{Caller: &lt.Admin, Request: ledger.NewRequest(lt.Admin, "one", deploy), Submit: &ledger.Submit{Submission: deploy}}
+	var answers []uint64
+	for range 3 {
+		g.commit(command, func(generation uint64, _ error) { answers = append(answers, generation) })
+	}
+	decidedApart := map[*apart]bool{}
+	s.RunUntil(time.Minute, func() bool {
+		if g.decider.apart != nil {
+			decidedApart[g.decider.apart] = true
+		}
+		return false
+	})
+	if len(decidedApart) != 1 || !slices.Equal(answers, []uint64{1, 1, 1}) {
+		t.Errorf("%d were decided apart, and the answers are %v", len(decidedApart), answers)
+	}
+}

@@ -114,3 +114,17 @@ func TestWorkForARegionThatHadNothingToSendWaitsOutNoRest(t *testing.T) {
 	net.ship(10, net.job("a", message.Routine, first), net.job("b", message.Routine, second))
 	net.mustArrive(10, second, 7)
 }
+
+func TestAPatchThatWasNeverMissingIsNoNews(t *testing.T) {
+	t.Parallel()
+	net := newNetwork(t, 1e9, []window{{a: ground, b: 10, start: 100, end: 101}, {a: ground, b: 11, start: 100, end: 101}})
+	net.runUntil(1)
+	n, patch := net.nodes[ground], net.patch(1000)
+	net.ship(10, net.job("a", message.Routine, patch))
+	other := n.state(n.fleet.Sites[11].Region)
+	before := other.changes
+	n.Restore(patch.ID)
+	if other.changes != before {
+		t.Error("another region is to be booked again")
+	}
+}

@@ -18,12 +18,17 @@ func IsWide(l *Ledger, data []byte, most int) bool {
 		Submission api.Submission `cbor:"1,keyasint"`
 	}
 	command, _ := wire.DecodeOwn[struct { // Decide refuses one that is unreadable
-		Submit *submit `cbor:"5,keyasint"`
-		Batch  struct {
+		Request Request `cbor:"4,keyasint"`
+		Submit  *submit `cbor:"5,keyasint"`
+		Batch   struct {
 			Submits []submit `cbor:"1,keyasint"`
 			Undoes  uint64   `cbor:"3,keyasint"`
 		} `cbor:"290,keyasint"`
 	}](data)
+	// A client that has waited asks the other replicas too, and those only need the first one's answer.
+	if _, answered := l.Answered(command.Request); answered {
+		return false
+	}
 	submits := command.Batch.Submits
 	if command.Submit != nil {
 		submits = append(submits, *command.Submit)

@@ -35,11 +35,8 @@ func gistOf(l *Ledger, app *App) *gist {
 		maps.Copy(g.stale, app.clusters)
 		m.gists[app.Name] = g
 	}
-	for cluster := range g.stale {
-		g.read(cluster, l.Pair(cluster, app.Name))
-	}
 	if len(g.stale) > 0 {
-		g.stale = map[string]bool{}
+		g.refresh(l, app.Name)
 	}
 	return g
 }
@@ -68,19 +65,34 @@ func takeHeard(l *Ledger) {
 	m.heard = map[string]bool{}
 }
 
-func (g *gist) read(cluster string, pair *Pair) {
-	delete(g.troubled, cluster)
-	if pair == nil {
-		return
-	}
-	for _, step := range lastOf(pair.Steps, failureMemory) {
-		if step.Outcome.State == message.Failed || step.Doubt == ailing || pair.reverts(step) {
+// refresh reads the stale pairs on several cores. After a release to all, that is every one, and the next deploy waits.
+func (g *gist) refresh(l *Ledger, app string) {
+	clusters := slices.Collect(maps.Keys(g.stale))
+	troubled, unseen := make([]bool, len(clusters)), make([][]digest.Sum, len(clusters))
+	each(l, len(clusters), func(i int) {
+		pair := l.Pair(clusters[i], app)
+		if pair == nil {
+			return
+		}
+		troubled[i] = slices.ContainsFunc(lastOf(pair.Steps, failureMemory), func(step Step) bool {
+			return step.Outcome.State == message.Failed || step.Doubt == ailing || pair.reverts(step)
+		})
+		for _, holding := range pair.Holdings {
+			if !g.seen[holding.Release] {
+				unseen[i] = append(unseen[i], holding.Release)
+			}
+		}
+	})
+	for i, cluster := range clusters {
+		delete(g.troubled, cluster)
+		if troubled[i] {
 			g.troubled[cluster] = true
 		}
+		for _, release := range unseen[i] {
+			g.seen[release] = true
+		}
 	}
-	for _, holding := range pair.Holdings {
-		g.seen[holding.Release] = true
-	}
+	g.stale = map[string]bool{}
 }
 
 // troubledPairs lists those of an app on which a recent step may have failed, in order of cluster.
