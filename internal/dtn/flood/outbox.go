@@ -246,7 +246,7 @@ func (f *Flood) signPosted(all bool) {
 		f.outbox.wakeDue(untilAContact)
 	}
 	o := &f.outbox
-	apart := o.signer.isBusy() || !all && f.fleet.Self == f.fleet.Ground && o.others.Len() > f.fleet.Bounds.Crowded
+	apart := o.signer.isBusy() || !all && o.signer.isWorthIt(o.others.Len())
 	due := takeDue(f, o.urgent, signedInATurn, all)
 	if !apart {
 		due = append(due, takeDue(f, o.others, signedInATurn, all)...)

@@ -2,8 +2,12 @@ package flood
 
 import "lodestar/internal/protocol/message"
 
-// signedApart is how many postings a worker signs together. The loop then offers them in one turn.
-const signedApart = 512
+const (
+	// signedApart is how many postings a worker signs together. The loop then offers them in one turn.
+	signedApart = 512
+	// A wide fleet's ground posts a slice at a time, so there more than fewPostings show that many follow.
+	fewPostings = 32
+)
 
 // signer has a worker sign while very many postings wait, as in a release to all sites. Urgent ones are still signed on the loop.
 type signer struct {
@@ -15,6 +19,12 @@ type signer struct {
 }
 
 func (s *signer) isBusy() bool { return len(s.batch) > 0 }
+
+func (s *signer) isWorthIt(postings int) bool {
+	f := s.flood.fleet
+	wide := len(f.Sites) > f.Bounds.Crowded
+	return f.Self == f.Ground && (postings > f.Bounds.Crowded || wide && postings > fewPostings)
+}
 
 func (s *signer) start(batch []stamped) {
 	f, taken := s.flood, s.taken
