@@ -244,7 +244,7 @@ func (r *replayer) noteTakeover(e record.Event, need int) {
 				r.good[other] = min(replaced, r.provedBy(t))
 			}
 		}
-		r.good[version], r.installed = never, true
+		r.good[version], r.installed = never, r.installed || !r.precedesRemoval(e)
 	}
 }
 

@@ -106,6 +106,13 @@ func (r *replayer) oldDiskKnowsGood(version int, t float64) bool {
 	return wasGood && r.site.isPutBack(t)
 }
 
+// precedesRemoval reports whether an old disk has started what a removal had ended. That removal is then repeated, and leaves nothing to go back to.
+func (r *replayer) precedesRemoval(e record.Event) bool {
+	return e.Kind == record.Start && r.site.isPutBack(e.T) && slices.ContainsFunc(r.intents, func(in *intent) bool {
+		return in.version == nothing && e.Generation < in.generation && in.generation < r.current
+	})
+}
+
 // onlyGroundKnowsGood reports whether a lone voter has lost its disk, and no release has taken over since.
 // A broken one then goes back to the last that the ground had heard of, which may be none.
 func (r *replayer) onlyGroundKnowsGood(t float64) bool {
