@@ -15,6 +15,7 @@ import (
 
 	"lodestar/api"
 	"lodestar/api/sampler"
+	"lodestar/internal/platform/certs"
 	"lodestar/internal/platform/exit"
 )
 
@@ -89,9 +90,9 @@ func resolveCredentials(cmd *cobra.Command) (credentials, error) {
 
 // reaches reports whether other settings lead to the ground of a login. Any other
 // server would be handed its token. Only that ground has a certificate of the
-// fleet's authority; where the system's authorities serve, only the address tells.
+// fleet's authority; where an organisation's or the system's serve, only the address tells.
 func (c credentials) reaches(other credentials) bool {
-	if c.CACert != "" && strings.TrimSpace(c.CACert) == strings.TrimSpace(other.CACert) {
+	if certs.AreFleets([]byte(c.CACert)) && strings.TrimSpace(c.CACert) == strings.TrimSpace(other.CACert) {
 		return true
 	}
 	known := strings.Split(c.Addr, ",")

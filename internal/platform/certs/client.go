@@ -19,6 +19,19 @@ const fleetProtocol = "lodestar-ca"
 
 var nameConstraints = asn1.ObjectIdentifier{2, 5, 29, 30}
 
+// AreFleets reports whether some authorities, in PEM, are all a fleet's own. Only its ground then has a certificate of theirs.
+func AreFleets(authorities []byte) (all bool) {
+	for block, rest := pem.Decode(authorities); block != nil; block, rest = pem.Decode(rest) {
+		if authority, err := x509.ParseCertificate(block.Bytes); err == nil {
+			if !strings.HasPrefix(authority.Subject.CommonName, IssuerPrefix) {
+				return false
+			}
+			all = true
+		}
+	}
+	return all
+}
+
 // Trust has a client of the ground take only some authorities, in PEM.
 //
 // The limit on the names of a fleet's own is for browsers, which would believe it about any site. This
