@@ -269,6 +269,9 @@ func TestSingleSignOn(t *testing.T) {
 
 	s.run("sso enable --client-id lodestar --issuer "+issuer+"/", 2, "nothing was changed", "issuer")
 	s.run("sso enable --client-id loadstar --issuer "+issuer, 2, "nothing was changed", "invalid_client")
+	s.run("sso grant flight --role admin", 0)
+	ada.run("sso enable --client-id lodestar --groups-claim roles --issuer "+issuer, 3, "ends every session", "token")
+	ada.run("sso enable --client-id lodestar --scope groups --issuer "+issuer, 0)
 	ada.run("status", 0, "hello")
 
 	claims.Store(`"aud": "lodestar", "email_verified": null`)

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"reflect"
 	"slices"
+	"strings"
 
 	"lodestar/api"
 	"lodestar/internal/content/digest"
@@ -108,6 +109,10 @@ func (u *update) setSignOn() *api.Error {
 	settings := *u.Configure
 	settings.Provider.ClientID = cmp.Or(u.SuspendedClient, settings.Provider.ClientID)
 	if was, is := u.signOn.Provider, settings.Provider; was.Issuer != is.Issuer || was.ClientID != is.ClientID || u.signOn.GroupsClaim != settings.GroupsClaim {
+		// Only a sign-on can show that a claim is right, and by then it would be too late. Whoever has a token can go back.
+		if is.Issuer != "" && strings.HasPrefix(u.Caller.Name, SignOnPrefix) {
+			return api.Errorf(api.Conflict, "that ends every session, yours too, and a mistake would let nobody back in; do it with an admin's token, which `lodestar token create` makes")
+		}
 		u.closeSessions()
 	}
 	u.signOn = settings
