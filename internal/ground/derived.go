@@ -2,6 +2,7 @@ package ground
 
 import (
 	"bytes"
+	"cmp"
 	"maps"
 	"slices"
 	"strings"
@@ -39,7 +40,7 @@ func (g *Ground) derive(submit ledger.Submit, clusters []string, change func(clu
 }
 
 // markForeign tells each cluster of mixed processors which of them one of a deploy's releases is not built for.
-// It warns of each cluster that has no others.
+// It warns of each cluster that has no others. An earlier generation's image is refused there, since it may have been cut to other processors.
 func (g *Ground) markForeign(submit ledger.Submit, id digest.Sum, foreign spec.Architectures) ledger.Submit {
 	if foreign == 0 {
 		return submit
@@ -53,6 +54,9 @@ func (g *Ground) markForeign(submit ledger.Submit, id digest.Sum, foreign spec.A
 		if has := site.Report.Architectures; has != 0 && has&^foreign == 0 {
 			text := "the release is not built for linux/" + strings.Join(has.Names(), " or linux/")
 			submit.Warnings.Add(api.Warning{Kind: api.WarnProcessor, Message: text}, cluster)
+			if submit.Reuses && submit.Submission.Spec.Runtime == spec.Container {
+				submit.Refused = cmp.Or(submit.Refused, api.Errorf(api.Conflict, "%s, which %s has; deploy the archive or the image, which may have that build", text, cluster))
+			}
 		}
 	}
 	return g.derive(submit, clusters, func(cluster string, app *spec.App) {

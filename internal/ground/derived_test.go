@@ -96,6 +96,35 @@ func TestOnlyAClusterOfMixedProcessorsIsToldWhichAreForeign(t *testing.T) {
 	}
 }
 
+func TestAnImageIsNotPromotedToProcessorsThatItHasNoBuildFor(t *testing.T) {
+	s := newTrio(t, 3)
+	g := s.leader().ground
+	artifact, err := release.Open(t.Context(), it.Layout(it.Image{Architecture: "amd64", Layers: [][]byte{it.Layer(it.File("app", "x"))}}).Write(t.TempDir()))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer artifact.Close()
+	g.config.Layers = new(image.Learnt)
+	g.config.Open = func(digest.Sum) (*release.Manifest, release.Source, error) { return artifact.Manifest, artifact, nil }
+	for cluster, has := range map[string]string{"a": "amd64", "b": "amd64", "c": "arm64"} {
+		body := message.Report{Epoch: 1, Index: 1, Machines: 3, Architectures: spec.ArchitectureNamed(has)}
+		g.commit(ledger.Command{Report: &ledger.Heard[message.Report]{Cluster: cluster, Body: body}}, func(uint64, error) {})
+		s.Run(time.Minute)
+	}
+	deploy := lt.Deploy(1, "a")
+	deploy.Spec.Runtime, deploy.Spec.Command = spec.Container, []string{"/app"}
+	first := s.save(deploy)
+	deploy.Release, deploy.ReleaseOf, deploy.RequestID = digest.Sum{}, first, ""
+	for cluster, want := range map[string]string{"b": "<nil>", "c": "not built for linux/arm64, which c has"} {
+		var answer string
+		deploy.Targets = lt.On(cluster)
+		g.Submit(lt.Admin, deploy, func(_ api.Saved, err error) { answer = fmt.Sprint(err) })
+		if s.Run(time.Minute); !strings.Contains(answer, want) {
+			t.Errorf("the promotion to %s gives %s", cluster, answer)
+		}
+	}
+}
+
 func TestAChartIsAdaptedOnlyWhereThatChangesItAndTheSiteCannotGoBack(t *testing.T) {
 	const pod = "{apiVersion: v1, kind: Pod, metadata: {name: a}, spec: {containers: [{image: 'web:1', env: [{name: KEY, value: a}], args: [%s]}]}}"
 	one, two := it.Layout(it.Image{Name: "web:1"}), it.Layout(it.Image{Name: "web:1", Architecture: "amd64"}, it.Image{Name: "web:1", Architecture: "arm64"})

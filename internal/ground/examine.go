@@ -26,7 +26,7 @@ func examine(s *saving, next func(error)) {
 	if reuses && unnamed == nil {
 		submission, unnamed = g.ledger.Reuse(submission, clusters)
 	}
-	submit := ledger.Submit{Submission: submission, By: caller.Name, Running: running, RelayOrGround: slices.ContainsFunc(clusters, g.ledger.Fleet().IsRelayOrGround)}
+	submit := ledger.Submit{Submission: submission, By: caller.Name, Running: running, Reuses: reuses, RelayOrGround: slices.ContainsFunc(clusters, g.ledger.Fleet().IsRelayOrGround)}
 	submit.Fingerprints, submit.OwnFingerprints = g.fingerprints(g.ledger, submission, clusters)
 	// The ledger does not check these, since its log may hold deploys from before the rules.
 	submit.Refused = cmp.Or(

@@ -50,6 +50,8 @@ type Submit struct {
 	Described []string `cbor:"290,keyasint,omitempty"`
 	// Running is set if the submission had that, before Reuse named its releases.
 	Running bool `cbor:"470,keyasint,omitempty"`
+	// Reuses is set if it takes an earlier generation's release. Only the proposer has it.
+	Reuses bool `cbor:"-"`
 
 	member membership
 	// again is set for a deploy that its batch takes along.
