@@ -362,3 +362,7 @@ The changelog has one line for each family of fixes. These are the lines that th
 - Code that was reverted kept Files of its commit that the next commit had replaced before their verdict, and stayed down if those were bad. It now gets the last that passed (saved seed 60100021).
 - An exit while the agent was restarting counted as no relapse, so a release that kept exiting could pass its probation and open a wave, as in 3.1. A fault run found it (P128). The first fix covered only apps with a probation, since the runtime told the next agent of no other exit, and its test had lost the one case that showed this. The runtime now tells of every exit that nobody asked for, and what the earlier agent stored of the instance's health decides whether that exit, or a first check that fails, is a relapse, and how long it had lasted (`TestARelapseCountsThoughItsAgentWasRestarting`, `TestOneRelapseIsNotCountedByTwoAgents`). An instance that ends in a power cut still does not count: that is the machine's fault.
 - A drain during a rollout to all machines had the rest replaced two at a time, as in 3.1. The drained machine had no seat, and its instance counted as available, though it makes up for no other machine's (`TestADrainDuringARolloutToAllKeepsMaxUnavailable`).
+- A second request for a logbook's detail replaced one that still waited for a contact. Each now repeats the 30 before it.
+- A login's token went to any address under the same certificate authority, even an organisation's. Only a fleet's own now stands for the address.
+- A session could change sign-on's claim, and so end every session with no way back in. That now takes a token.
+- `--release` took an image to a cluster that none of its builds fits, with a warning. A container is never emulated, so it is refused.

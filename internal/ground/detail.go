@@ -49,9 +49,8 @@ func AskForDetail(g *Ground, caller api.Caller, query api.LogbookQuery, done fun
 }
 
 func (l *logbooks) ask(wanted detailWanted) {
-	body := wire.Encode(logbook.Wanted{Detail: wanted.Span})
 	for _, site := range wanted.Sites {
-		l.g.config.Node.Post(message.KindPagesWanted, site, detailKey, body)
+		l.g.config.Node.Post(message.KindPagesWanted, site, detailKey, wire.Encode(l.asked.Add(site, wanted.Span)))
 	}
 }
 

@@ -35,6 +35,7 @@ type logbooks struct {
 	archive *archive.Archive
 	kv      disk.KV
 
+	asked            archive.Asked
 	parcels, readers int
 	// behind is set until the archive is open, and is then its Behind. toldBehind is the same on the annex's loop.
 	behind, toldBehind bool

@@ -117,7 +117,12 @@ type Wanted struct {
 	Pages []Selection `cbor:"2,keyasint"`
 	// Detail asks for the Minutes of some time too, which may not have ended.
 	Detail Span `cbor:"830,keyasint,omitzero"`
+	// Earlier are the operators' requests before that, since this one may overtake them.
+	Earlier []Span `cbor:"831,keyasint,omitempty"`
 }
+
+// MostEarlier bounds Wanted.Earlier.
+const MostEarlier = 30
 
 // Span is from one time to another, in Unix seconds.
 type Span struct {

@@ -54,6 +54,23 @@ func TestMinutesComeOnlyNearAnEventOrWhenAskedFor(t *testing.T) {
 	}
 }
 
+func TestARequestForDetailThatOvertakesAnotherBringsBoth(t *testing.T) {
+	t.Parallel()
+	r := newSparingRig()
+	r.sampleFor(300, 1)
+	var asked Asked
+	var last logbook.Wanted
+	for _, hour := range []int64{1, 3} {
+		from := r.question().From + hour*3600
+		last = asked.Add(pole, logbook.Span{From: from, To: from + 3599})
+	}
+	r.links[0].onWanted(message.Notice{Body: wire.Encode(last)}, func() {})
+	r.Run(time.Minute)
+	if first, between, second := len(r.plotted("app0", 1, 2)), len(r.plotted("app0", 2, 3)), len(r.plotted("app0", 3, 4)); first != 60 || between > 22 || second != 60 {
+		t.Errorf("the ground has %d, %d and %d samples of those hours", first, between, second)
+	}
+}
+
 func TestAGroundThatForwardsSamplesIsSentThemAllByEveryLeader(t *testing.T) {
 	t.Parallel()
 	r, forwarded := newRig(1, 1<<30), map[int64]bool{}

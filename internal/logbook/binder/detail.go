@@ -19,7 +19,7 @@ const (
 	// A new leader works out what is spent from the pages of so many days.
 	recalledDays = 30
 	// mostAsked spans are remembered. The ground asks again for one that has yet to end.
-	mostAsked = 16
+	mostAsked = logbook.MostEarlier + 2
 )
 
 // detail is what decides which of the finest samples go.

@@ -252,6 +252,9 @@ func (b *Binder) receiveWanted(notice message.Notice, done func()) {
 	if err != nil || !b.leading {
 		return
 	}
+	for _, earlier := range wanted.Earlier {
+		b.detail.ask(earlier)
+	}
 	if wanted.Detail.To != 0 {
 		b.detail.ask(wanted.Detail)
 	}
