@@ -217,6 +217,8 @@ type fakeRuntime struct {
 	beforeStart func()
 	// freezeAt, if set, is given each start to make later.
 	freezeAt func(start func())
+	// afterStart is to follow the last start that was not made at once.
+	afterStart func()
 	// prechecked is when it was told to check a release ahead of its turn.
 	prechecked []time.Duration
 	// offer is its next agent's.

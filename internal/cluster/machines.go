@@ -151,6 +151,7 @@ func (c *Controller) observe(a *tracked, index int, status order.Slot) {
 	}
 	status.Port = s.PortAfter(status)
 	a.noteProof(s, status, c.loop.Elapsed())
+	s.Unbegun.Hear(status, c.loop.Elapsed())
 	if c.endsOutage(a, s, status) {
 		a.outageEnded, a.outage = true, c.noteOutage(a)
 	}

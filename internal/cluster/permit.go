@@ -1,7 +1,9 @@
 package cluster
 
 import (
+	"slices"
 	"strconv"
+	"time"
 
 	"lodestar/internal/cluster/app"
 	"lodestar/internal/cluster/known"
@@ -95,11 +97,26 @@ func (c *Controller) permit(a *tracked, s *place.Slot, ask uint64, answered *uin
 		case version == nil, ask != s.Ask && ask != s.Hook.Ask:
 		case instead:
 			c.send(s.Machine, order.ToAgent{Permit: &order.Permit{App: a.Name, Ask: ask, Generation: may.Generation, Instead: version, Kept: true}})
+		case wouldOvertake(c, a, ask, may.Generation):
+			*answered = 0
 		default:
 			permit := order.Permit{App: a.Name, Ask: ask, Generation: may.Generation, Purge: may.Purge, Kept: true, Rollback: value.Begun.Rollback}
 			permit.Reverts = value.Failed() && version.ID == app.IDOf(may.Good)
 			c.grant(a, s, permit, version, value)
 		}
+	})
+}
+
+// startPatience is how long, in wall time, a slow start holds newer generations up. One that hangs must not keep its own fix away.
+const startPatience = 30 * time.Second
+
+// wouldOvertake reports whether a machine in reach has yet to make a start of an older generation. A fork takes a second
+// on an overloaded machine, and a container longer, so permits that are in order can otherwise be used out of order.
+func wouldOvertake(c *Controller, a *tracked, ask, generation uint64) bool {
+	return slices.ContainsFunc(c.present(a), func(other *place.Slot) bool {
+		start := other.Unbegun
+		isOlder := start.Generation != 0 && start.Generation < generation
+		return isOlder && start.Ask != ask && !c.passed(start.Since, c.wall(startPatience))
 	})
 }
 
@@ -161,6 +178,9 @@ func (c *Controller) grant(a *tracked, s *place.Slot, permit order.Permit, versi
 			return
 		}
 		permit.Env[order.ReplicaVariable], permit.Copy = strconv.Itoa(replica), c.copyFor(a, version.Spec.Restore, s.Machine)
+	}
+	if permit.Ask == s.Ask {
+		s.Unbegun = place.Unbegun{Generation: permit.Generation, Ask: permit.Ask, Since: c.loop.Elapsed()}
 	}
 	c.publish(a, s, version, addressLists{})
 	addServices(c.view(a), permit.Env, version.Spec)

@@ -402,6 +402,7 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A replaced computer that booted with its cable out acted as the site](replaced-computer-acts-as-the-site.md)
 - [A group took back what a later app still needed](group-reverts-under-a-reverted-user.md)
 - [Two runs of a scheduled job overlapped once its agent and shim were killed](scheduled-run-outlives-its-shim.md)
+- [A newer generation's hook began before an older instance](slow-start-is-overtaken.md)
 - [A signal could reach the next process with the same id](signals-by-stale-process-ids.md)
 - [A site that could only call out was never reached after a move, or when it was added](site-that-only-calls-out-is-lost.md)
 - [Power cuts helped a crashing release of three replicas through its probation](power-cuts-pass-three-replicas.md)

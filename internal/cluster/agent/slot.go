@@ -135,6 +135,8 @@ type instance struct {
 	phase    order.Phase
 	port     int
 	stopping bool
+	// starting is its generation, until its command has begun.
+	starting uint64
 	// ending is set once its command has ended, after which nothing proves it and it is reported as gone.
 	ending bool
 	// asked is set if it was told to stop before that.
@@ -249,6 +251,7 @@ func (s *slot) status() order.Slot {
 	if s.instance != nil {
 		status.Grace = max(status.Grace, s.instance.version.Spec.Stop.Grace)
 	}
+	status.Starting = starting(s)
 	s.describeSurge(&status)
 	s.describeRestore(&status)
 	return status
@@ -493,6 +496,7 @@ func (s *slot) startInstance(generation uint64) {
 	s.agent.outbox.Open(s.app, started.Generation, started.Spec.Outbox)
 	s.agent.lend(&started)
 	runtime.Start(started)
+	awaitStart(s, generation)
 }
 
 // describe returns a new instance of a version, which may then write data.

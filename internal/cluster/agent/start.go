@@ -39,6 +39,38 @@ type Prechecker interface {
 	Precheck(app string, release digest.Sum)
 }
 
+// SlowStarter is a Runtime whose instance begins some time after Start has returned.
+type SlowStarter interface {
+	Runtime
+	// AfterStart follows a Start, and calls done once that command has begun. It need not if the instance exits first.
+	AfterStart(id string, done func())
+}
+
+// awaitStart has the slot say that its instance has yet to begin, so that nothing newer is permitted meanwhile.
+func awaitStart(s *slot, generation uint64) {
+	in := s.instance
+	if runtime, slow := as[SlowStarter](in.runtime); slow {
+		in.starting = generation
+		runtime.AfterStart(in.id, func() {
+			in.starting = 0
+			s.changed()
+		})
+	}
+}
+
+// starting is the oldest generation that has yet to begin, or 0. A surge may have made its instance outgoing meanwhile.
+func starting(s *slot) uint64 {
+	for _, in := range s.outgoing {
+		if in.starting != 0 {
+			return in.starting
+		}
+	}
+	if s.instance == nil {
+		return 0
+	}
+	return s.instance.starting
+}
+
 // FilesGiver is a Runtime whose instances can use Files.
 type FilesGiver interface {
 	Runtime

@@ -380,6 +380,8 @@ type Slot struct {
 	Restoring bool `cbor:"401,keyasint,omitempty"`
 	// Restored is set from the end of a restore until the replica starts.
 	Restored bool `cbor:"820,keyasint,omitempty"`
+	// Starting is the generation of an instance that has had its permit, until its command has begun.
+	Starting uint64 `cbor:"920,keyasint,omitempty"`
 	// Sick says how the instance fails its check, if the version has been proven here.
 	Sick string `cbor:"50,keyasint,omitempty"`
 	// Flapping is true from when Version has twice lost its health after a proof, until it has lasted longer.

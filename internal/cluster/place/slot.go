@@ -20,6 +20,7 @@ type Slot struct {
 	Sent uint64
 	// Permitted and HookPermitted are the last asks that were answered.
 	Permitted, HookPermitted uint64
+	Unbegun                  Unbegun
 	// Refused is set if one was refused for the state of the machine, which may pass.
 	Refused bool
 	// Purged is the last purge that was ordered.

@@ -88,3 +88,21 @@ func TestTheNextAgentLearnsHowACommandEndedOnAFullDisk(t *testing.T) {
 		}
 	}
 }
+
+func TestAStartIsToldOnceItsCommandHasBegun(t *testing.T) {
+	r, instance := newRig(t), script("slow", "exec sleep 600")
+	unlock := r.lockData(instance.App) // as a long change of its owner would
+	r.Start(instance)
+	told := false
+	r.AfterStart(instance.ID, func() { told = true })
+	r.loop.Idle(50 * time.Millisecond)
+	if told {
+		t.Error("it was told ahead")
+	}
+	unlock()
+	if r.loop.Await(func() bool { return told }); must(readRecord(r.Own("instances", instance.ID), instance.ID)).PID == 0 {
+		t.Error("it has no process")
+	}
+	r.Stop(instance.ID)
+	r.awaitExit("slow")
+}

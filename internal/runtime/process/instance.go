@@ -49,6 +49,8 @@ type instance struct {
 	stoppedWell atomic.Bool
 	// running is set once the command has started, after which Port and Shim do not change.
 	running atomic.Bool
+	// afterStart, if it is set, is then called. It belongs to the loop.
+	afterStart func()
 }
 
 func (in *instance) run() {
@@ -226,6 +228,11 @@ func (in *instance) attend() (exited bool) {
 	defer ended()
 	running := sync.OnceFunc(func() {
 		in.running.Store(true)
+		r.config.Loop.Post(func() {
+			if in.afterStart != nil {
+				in.afterStart()
+			}
+		})
 		if !in.Instance.Hook {
 			helpers.Go(func() { in.watchHealth(alive) })
 		}

@@ -143,6 +143,9 @@ func (r *Runtime) supervise(in *instance) {
 	r.workers.Go(in.run)
 }
 
+// AfterStart implements agent.SlowStarter.
+func (r *Runtime) AfterStart(id string, done func()) { r.live[id].afterStart = done }
+
 // Precheck implements agent.Prechecker.
 func (r *Runtime) Precheck(app string, release digest.Sum) {
 	if !r.IsSealed(r.ReleaseFor(app, release)) {
