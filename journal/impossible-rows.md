@@ -52,7 +52,7 @@ None was changed here. Each is in a part that was being rewritten, or needs a ne
 
 ## A second attempt at the rows that stay
 
-These were weighed by reading. None was built, and each stays a known issue.
+These were weighed by reading, and none was built then. The first two have been fixed since, and the third proved a limit: see [the run](bugs/scheduled-run-outlives-its-shim.md), [the damage](bugs/start-trusts-an-old-check.md) and [the computers](bugs/one-computer-counted-as-two-keepers.md).
 
 | Row | Tried | Why not |
 |---|---|---|

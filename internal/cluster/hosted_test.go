@@ -38,15 +38,10 @@ func TestTwoComputersMayBePutBackThoughEachIsAControllerAndAMachine(t *testing.T
 			t.Run(fmt.Sprint(size, late), func(t *testing.T) {
 				s, computers := grown(t, size[0], size[1])
 				putBack := slices.Concat(computers[:2]...)
-				var images []world.Snapshot
-				for _, m := range putBack {
-					images = append(images, m.Disk().Snapshot())
-				}
+				images := imagesOf(putBack)
 				s.install(intent(2, "b"))
 				s.powerCut()
-				for i, m := range putBack {
-					m.Disk().Restore(images[i])
-				}
+				restore(putBack, images)
 				for _, m := range slices.Concat(slices.Delete(slices.Clone(computers), late, late+1)...) {
 					m.Start()
 				}
@@ -68,22 +63,70 @@ func TestAGrownSiteOfFourComputersGoesOnWithoutItsFirst(t *testing.T) {
 	s.install(intent(2, "b"))
 }
 
-func TestKnownBugTwoOfThreeComputersMayBePutBackPastWhatTheThirdMissed(t *testing.T) {
-	t.Parallel()
+// putBackPastADeploy leaves a site switched off, with two of its three computers as they were before a deploy that the third missed.
+// Without deploys, there was none, and this is a plain power cut.
+func putBackPastADeploy(t *testing.T, deploys bool) (s *rig, putBack []*member) {
 	s, computers := grown(t, 2, 2)
-	putBack := slices.Concat(computers[:2]...)
-	var images []world.Snapshot
-	for _, m := range putBack {
+	putBack = slices.Concat(computers[:2]...)
+	images := imagesOf(putBack)
+	computers[2][0].PowerOff()
+	if deploys {
+		s.install(intent(2, "b"))
+	}
+	s.powerCut()
+	if deploys {
+		restore(putBack, images)
+	}
+	return s, putBack
+}
+
+func imagesOf(members []*member) (images []world.Snapshot) {
+	for _, m := range members {
 		images = append(images, m.Disk().Snapshot())
 	}
-	computers[2][0].PowerOff()
-	s.install(intent(2, "b"))
-	s.powerCut()
-	broken := s.breaches()
-	for i, m := range putBack {
+	return images
+}
+
+func restore(members []*member, images []world.Snapshot) {
+	for i, m := range members {
 		m.Disk().Restore(images[i])
 	}
+}
+
+// Every disk is as after a plain power cut, so whatever starts then starts here too.
+func TestLimitTwoOfThreeComputersMayBePutBackPastWhatTheThirdMissed(t *testing.T) {
+	t.Parallel()
+	s, _ := putBackPastADeploy(t, true)
+	plain, _ := putBackPastADeploy(t, false)
+	for i, m := range s.members {
+		if !m.Disk().Snapshot().Equal(plain.members[i].Disk().Snapshot()) {
+			t.Errorf("the disk of node %d could tell", i)
+		}
+	}
+	broken := s.breaches()
 	s.startAll()
 	s.Run(time.Hour)
 	knownbug.Shows(t, broken)
+}
+
+// The rig fails if the older generation starts.
+func TestNothingOlderStartsOnImagesOfWhichEachNodeWasTold(t *testing.T) {
+	t.Parallel()
+	tell := func(s *rig, members []*member) {
+		for _, m := range members {
+			m.Disk().DamageKV()
+		}
+		s.startAll()
+		s.Run(time.Hour)
+		equal(t, "the older generation's instances", len(s.instancesOf("a")), 0)
+	}
+	tell(putBackPastADeploy(t, true))
+	for _, size := range [][2]int{{2, 0}, {4, 0}, {2, 2}} {
+		s, _ := grown(t, size[0], size[1])
+		images := imagesOf(s.members)
+		s.install(intent(2, "b"))
+		s.powerCut()
+		restore(s.members, images)
+		tell(s, s.members)
+	}
 }

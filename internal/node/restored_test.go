@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -20,5 +21,23 @@ func TestRestoredFailsWhereItFindsNoState(t *testing.T) {
 	}
 	if err := Restored(config.Node{Data: image}); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestRestoredMakesAMachinesKeeperForgetToo(t *testing.T) {
+	for name, node := range map[string]config.Node{"an agent": {Role: config.Agent}, "a controller's own": {Role: config.Controller, Agent: true}} {
+		node.Data = t.TempDir()
+		machine := node.AgentPart().Data
+		slots, keeper := filepath.Join(machine, "kv"), filepath.Join(machine, "known")
+		err := errors.Join(os.MkdirAll(slots, 0o700), os.MkdirAll(filepath.Join(node.Data, "kv"), 0o700), os.WriteFile(keeper, nil, 0o600))
+		if err := errors.Join(err, Restored(node)); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := os.Stat(keeper); err == nil {
+			t.Errorf("%s keeps its record", name)
+		}
+		if _, err := os.Stat(slots); err != nil {
+			t.Errorf("%s has lost its slots: %v", name, err)
+		}
 	}
 }

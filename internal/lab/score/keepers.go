@@ -1,7 +1,6 @@
 package score
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"strings"
@@ -44,8 +43,8 @@ type keeperNode struct {
 
 func (n *keeperNode) failing() bool { return n.out || n.stalled }
 
-// update applies the faults that last at t, each for lag longer. A small site's machine became a keeper at keeping, or before.
-func (n *keeperNode) update(t, lag, keeping float64) {
+// update applies the faults that last at t, each for lag longer.
+func (n *keeperNode) update(t, lag float64) {
 	n.out, n.stalled = false, false
 	for _, f := range n.faults {
 		if t < during(f).from || t >= during(f).to+lag {
@@ -59,8 +58,7 @@ func (n *keeperNode) update(t, lag, keeping float64) {
 			n.out, n.doubt = true, emptied
 		case scenario.Kill, scenario.KillAgent, scenario.PowerOff, scenario.StaleDisk:
 			n.out, n.doubt = true, max(n.doubt, restarted)
-			// `site restored` leaves the machine's keeper as the image has it, which is empty if it is from before the growth.
-			if f.Told && (f.At-cmp.Or(f.By, scenario.OldestDisk)).Seconds() <= keeping {
+			if f.Told {
 				n.doubt = emptied
 			}
 		// Machines pass on no answers, so the leader cannot count a controller that only they reach.
@@ -125,7 +123,7 @@ func (k *keepers) quorums(rosters []record.Event) (read, write bool) {
 
 func (k *keepers) update(t, lag float64) {
 	for _, n := range k.nodes {
-		n.update(t, lag, k.growing.to+k.patience)
+		n.update(t, lag)
 	}
 }
 

@@ -37,7 +37,7 @@ func TestALostDiskGoesBackOnlyToWhatTheGroundLastShowed(t *testing.T) {
 	}
 }
 
-func TestAnAnnouncedImageEmptiesItsMachinesKeeperOnlyIfItIsFromBeforeTheGrowth(t *testing.T) {
+func TestAnAnnouncedImageEmptiesItsMachinesKeeper(t *testing.T) {
 	const (
 		putBack = `{"at":"110s","fault":"stale-disk","target":"cluster/c/controller/0","for":"9s","told":%v,"by":%q}` + "\n"
 		abandon = `{"at":"3000s","op":"deploy","app":"a","clusters":["c"],"priority":"routine","abandon":true}`
@@ -51,7 +51,7 @@ func TestAnAnnouncedImageEmptiesItsMachinesKeeperOnlyIfItIsFromBeforeTheGrowth(t
 	for _, image := range []struct {
 		age         string
 		told, empty bool
-	}{{"3h", true, true}, {"3h", false, false}, {"10m", true, false}} {
+	}{{"3h", true, true}, {"3h", false, false}, {"10m", true, true}, {"10m", false, false}} {
 		faults := fmt.Sprintf(putBack, image.told, image.age) + fault("110s", "wipe", "controller", 1, "9s")
 		if findings := checkWith(t, "rough: true\nsmall: {c: 2}\n", faults, abandon, changed); found(findings, "waited for an operator") == image.empty {
 			t.Errorf("with the image %+v, the findings are %v", image, findings)

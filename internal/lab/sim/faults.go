@@ -131,7 +131,10 @@ func (n *node) SetFull(full bool)        { n.host.Disk().SetFull(full) }
 func (n *node) SetSkew(by time.Duration) { n.host.Skew(by) }
 func (n *node) Wipe()                    { n.host.Disk().Wipe() }
 
-func (n *node) Restored() { n.host.Disk().Erase(world.StateVolume) }
+func (n *node) Restored() {
+	n.host.Disk().Erase(world.StateVolume)
+	n.host.Disk().Erase(knownVolume)
+}
 
 func (n *node) SetSyncTime(each time.Duration) { n.host.Disk().SetSyncTime(each) }
 

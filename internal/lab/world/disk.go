@@ -62,6 +62,20 @@ func (d *Disk) Snapshot() Snapshot {
 	return s
 }
 
+// Equal reports whether two copies hold the same keys and values.
+func (s Snapshot) Equal(other Snapshot) bool {
+	list := func(stored store) (items []item) {
+		stored.AscendGreaterOrEqual(item{}, func(it item) bool {
+			items = append(items, it)
+			return true
+		})
+		return items
+	}
+	return maps.EqualFunc(s.stores, other.stores, func(a, b store) bool {
+		return slices.EqualFunc(list(a), list(b), func(x, y item) bool { return x.key == y.key && slices.Equal(x.value, y.value) })
+	})
+}
+
 // Restore kills the process, if there is one, and puts an old copy back.
 func (d *Disk) Restore(s Snapshot) {
 	d.host.Kill()
