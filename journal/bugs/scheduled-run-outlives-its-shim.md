@@ -14,21 +14,15 @@
 | The next run waits | That is `onSilence: wait`. As a default it stops a job for as long as a machine is dead |
 | `PTRACE_O_EXITKILL` | It stops the job at each signal, and bars a debugger |
 | A seccomp filter that answers `setsid` with a false success | `timeout` would then kill its whole script |
-| **A filter that makes `setsid` and `setpgid` wait until the shim has tied the group** | Built. It needs no root and changes no id. With the shim gone, those calls fail |
+| A seccomp filter that makes `setsid` and `setpgid` wait until the shim has tied the group | Built, in fce03e53, and taken out. It is exact, but it breaks sound jobs |
+| **A guard: a second process, which kills by the run's marks once the shim has gone** | Built. It needs no root, and the job sees nothing of it |
 
-Three things needed care.
+**Why the filter failed.** It passed five ways of beginning a group and killing the shim at once, and cost 60 µs for each such call. But a signal whose handler lacks `SA_RESTART` interrupts that wait, and no program tries `setpgid` again. I had noted that and guessed that it was rare. A tester's Python job with a handler for SIGCHLD, which put each child in a group, failed in 7 to 34 of 300 calls. `SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV` covers only the time after the listener has taken the call. The filter also needed a second processor and no collection during Go's `vfork`.
 
-- **The first process.** Go forks with `vfork`, and holds its processor until the child has run its program. The child's own `setsid` waits for the shim. So the shim takes a second processor, and no collection may begin meanwhile: a shim that forwards now turns its collector on after the fork. 2,000 starts, eight at a time on three cores at a load of 70, half of them forwarding and all with 1.4 MB of environment, had no hang.
-- **A call that has been let go and not yet made.** Its process could move to a group whose pipe has closed, from one whose pipe has not. So each group has two pipes, at low and at high file numbers, and every group is killed twice over. This is by reasoning: no test can stop a dying process between two files.
-- **Containers never ended with their shim,** which nobody had tried. The first process of a PID namespace ignores SIGKILL unless the kernel can see that it came from outside, and a pipe's signal names no sender. A container has ids of its own already, and its agent has root. So its shim is the first process of a namespace around it, and needs no pipes.
+**The guard** waits on the shim's pidfd, and does nothing if the shim left an outcome. Otherwise it finds processes as an agent does, by their limit on file locks or their environment. Its name has no `lodestar` in it, so `pkill` of that leaves it. It holds 2.5 MB private while a run lasts, and a search of 670 processes took under 0.08 processor seconds.
 
-| Medians at a load of 70 | A hook | A scheduled run |
-|---|--:|--:|
-| From the shim's start to its end, for `true` (300 each) | 11 ms | 40 ms |
-| One `setpgid` (5 times 10,000) | under 1 µs | 60 µs |
-| Any other call, from `dd bs=1` (5 times 4 million) | 172 ns | 195 ns |
-| The shim's private memory | 1.0 MB | 1.3 MB |
+**Containers never ended with their shim,** which nobody had tried. The first process of a PID namespace ignores SIGKILL unless the kernel can see that it came from outside, and a pipe's signal names no sender. A container has ids of its own already, and its agent has root. So its shim is the first process of a namespace around it, which is exact, and it needs no pipes and no guard.
 
-**What is left.** A run whose shim is killed gets no grace period. A signal whose handler lacks `SA_RESTART` can interrupt those 60 µs. Linux allows one listener, so inside a container that has one, the shim only looks once a second. A run that makes a PID namespace of its own has a first process that ignores the pipe. The last two are among the limits.
+**What is left.** A run whose shim is killed gets no grace period. If its agent, shim and guard are all killed, only the pipes remain, and those miss a group under a second old. No process of Lodestar's is then left to act, and each way to have the kernel do it harms sound jobs. So that is among the limits.
 
-**Tests.** `TestAGroupThatHasJustBegunEndsWithTheShim` (all five cases fail without the filter), `TestAScheduledContainerEndsWithItsShimWithNoAgent`, and `TestAScheduledRunEndsWithItsShimWithNoAgent`, which also runs without root.
+**Tests.** `TestAGroupThatHasJustBegunEndsWithItsShimWithNoAgent` and its `TestLimit…`, which also run without root, `TestAScheduledContainerEndsWithItsShimWithNoAgent`, and `TestAScheduledRunHasNoFilterThatAHookLacks`.

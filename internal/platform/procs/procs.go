@@ -74,14 +74,6 @@ func (p Process) User() int {
 	return -1
 }
 
-// OfThread is the id of a thread's process, or the thread's own if that cannot be read.
-func OfThread(thread int) int {
-	if pid, ok := (Process{PID: thread}).field("status", "Tgid:"); ok {
-		return int(pid)
-	}
-	return thread
-}
-
 // LockLimit is the soft limit on its file locks, or 0 if it has none.
 func (p Process) LockLimit() int64 {
 	limit, _ := p.field("limits", "Max file locks")

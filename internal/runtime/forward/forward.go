@@ -13,7 +13,6 @@ import (
 	"net"
 	"os"
 	"os/exec"
-	"runtime/debug"
 	"sync"
 
 	"lodestar/internal/runtime/shim"
@@ -25,7 +24,6 @@ const firstFile = 3
 // A shim that forwards takes over here, and not in package shim, so that no other pays for initialising package net.
 func init() {
 	if task := shim.Errand(); task != "" {
-		shim.AfterSpawn(func() { debug.SetGCPercent(50) })
 		shim.Serve(begin(task))
 	}
 }

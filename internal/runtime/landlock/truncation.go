@@ -3,10 +3,9 @@ package landlock
 import (
 	"runtime"
 	"slices"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
-
-	"lodestar/internal/runtime/seccomp"
 )
 
 // Before Linux 6.2, Landlock lets a process empty a file that it may not open for writing. A filter
@@ -40,34 +39,61 @@ var conventions = map[string][]convention{
 // everywhere, and programs fall back to other calls where a kernel lacks them.
 var opaqueCalls = []uint32{unix.SYS_OPENAT2, unix.SYS_IO_URING_SETUP}
 
+// Offsets in struct seccomp_data. Each argument takes eight bytes, the low ones first.
+const numberAt, architectureAt, argumentsAt = 0, 4, 16
+
+// x32Bit is all that tells those calls' numbers in x32 programs from amd64's.
+const x32Bit = 0x40000000
+
+type filter = []unix.SockFilter
+
 var (
-	allow  = seccomp.Verdict(unix.SECCOMP_RET_ALLOW)
-	deny   = seccomp.Verdict(unix.SECCOMP_RET_ERRNO | uint32(unix.EACCES))
-	absent = seccomp.Verdict(unix.SECCOMP_RET_ERRNO | uint32(unix.ENOSYS))
+	allow  = verdict(unix.SECCOMP_RET_ALLOW)
+	deny   = verdict(unix.SECCOMP_RET_ERRNO | uint32(unix.EACCES))
+	absent = verdict(unix.SECCOMP_RET_ERRNO | uint32(unix.ENOSYS))
 )
 
-func (c convention) filter() seccomp.Filter {
-	steps := seccomp.LoadNumber()
+func verdict(action uint32) filter { return filter{{Code: unix.BPF_RET | unix.BPF_K, K: action}} }
+
+// load reads some bits of a word of the call.
+func load(offset, mask uint32) filter {
+	return filter{{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS, K: offset}, {Code: unix.BPF_ALU | unix.BPF_AND | unix.BPF_K, K: mask}}
+}
+
+// when runs steps, which must end in a verdict, if the word that was loaded has a value.
+func when(value uint32, steps filter) filter {
+	return append(filter{{Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: value, Jf: uint8(len(steps))}}, steps...)
+}
+
+func (c convention) filter() filter {
+	steps := load(numberAt, ^uint32(x32Bit))
 	for _, call := range c.truncate {
-		steps = append(steps, seccomp.When(call, deny)...)
+		steps = append(steps, when(call, deny)...)
 	}
 	for _, call := range opaqueCalls {
-		steps = append(steps, seccomp.When(call, absent)...)
+		steps = append(steps, when(call, absent)...)
 	}
 	for _, open := range c.open {
-		flags := seccomp.Load(seccomp.ArgumentsAt+8*open.flags, unix.O_TRUNC|unix.O_ACCMODE)
+		flags := load(argumentsAt+8*open.flags, unix.O_TRUNC|unix.O_ACCMODE)
 		// Linux truncates in any mode, even O_ACCMODE, which neither reads nor writes and so needs no right.
-		check := slices.Concat(flags, seccomp.When(unix.O_TRUNC|unix.O_RDONLY, deny), seccomp.When(unix.O_TRUNC|unix.O_ACCMODE, deny), allow)
-		steps = append(steps, seccomp.When(open.call, check)...)
+		check := slices.Concat(flags, when(unix.O_TRUNC|unix.O_RDONLY, deny), when(unix.O_TRUNC|unix.O_ACCMODE, deny), allow)
+		steps = append(steps, when(open.call, check)...)
 	}
 	return append(steps, allow...)
 }
 
 // forbidBlindTruncation confines this thread, and all that it starts.
 func forbidBlindTruncation() error {
-	steps := seccomp.Load(seccomp.ArchitectureAt, ^uint32(0))
+	steps := load(architectureAt, ^uint32(0))
 	for _, c := range conventions[runtime.GOARCH] {
-		steps = append(steps, seccomp.When(c.architecture, c.filter())...)
+		steps = append(steps, when(c.architecture, c.filter())...)
 	}
-	return seccomp.Apply(append(steps, absent...))
+	steps = append(steps, absent...)
+	program := unix.SockFprog{Len: uint16(len(steps)), Filter: &steps[0]}
+	// Without that flag, kernels before 5.16 turn off speculative stores for the process, which slows it.
+	_, _, errno := unix.Syscall(unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, unix.SECCOMP_FILTER_FLAG_SPEC_ALLOW, uintptr(unsafe.Pointer(&program)))
+	if errno != 0 {
+		return errno
+	}
+	return nil
 }

@@ -37,7 +37,7 @@ func (r *Runtime) findSurvivors() (survivors []*instance, err error) {
 		case err != nil:
 			return nil, err
 		case in.Shim == 0 && in.PID == 0: // release 1.0 may have died just after the start
-			for _, p := range procs.List().Where(func(p procs.Process) bool { return p.Session == p.PID && in.marks(p) }) {
+			for _, p := range procs.List().Where(func(p procs.Process) bool { return p.Session == p.PID && in.marks().AreOn(p) }) {
 				in.PID, in.Birth = cmp.Or(in.PID, p.PID), cmp.Or(in.Birth, birth(p.PID))
 			}
 		}
@@ -74,8 +74,8 @@ func (in *instance) mark() int64 {
 	return 1<<62 | int64(digest.Of([]byte(in.Instance.ID)).Short()>>2)
 }
 
-func (in *instance) marks(p procs.Process) bool {
-	return !p.Zombie && p.LockLimit() == in.mark() || slices.Contains(p.Environment(), Marker(in.Instance.ID))
+func (in *instance) marks() shim.Marks {
+	return shim.Marks{Limit: in.mark(), Variable: Marker(in.Instance.ID)}
 }
 
 // strays finds an instance's processes when no shim can be asked to.
@@ -87,7 +87,7 @@ func (in *instance) strays() procs.Table {
 		session = in.PID
 	}
 	return procs.List().Trees(func(p procs.Process) bool {
-		return p.Session == session && p.User() == int(data.Uid) || in.marks(p) || slices.Equal(p.Arguments(), shim.Command(in.Instance.ID).Args)
+		return p.Session == session && p.User() == int(data.Uid) || in.marks().AreOn(p) || slices.Equal(p.Arguments(), shim.Command(in.Instance.ID).Args)
 	}).Where(func(p procs.Process) bool { return !p.Zombie })
 }
 

@@ -139,7 +139,10 @@ func (in *instance) start() error {
 		return err
 	}
 	in.Shim, in.ShimBirth = in.shim.PID, birth(in.shim.PID)
-	if err := cmp.Or(in.save(), in.open(), in.checkData()); err != nil {
+	if in.request.NeedsTethers() {
+		err = in.shim.Guard(launch.ID, in.marks(), in.outcomePath())
+	}
+	if err := cmp.Or(err, in.save(), in.open(), in.checkData()); err != nil {
 		in.shim.Close()
 		in.handle.Close()
 		return Unfit(errors.Join(err, cmd.Wait()))

@@ -1,7 +1,9 @@
 package process
 
 import (
+	"fmt"
 	"os"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"testing"
@@ -9,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"lodestar/internal/platform/tooltest"
 	"lodestar/internal/protocol/spec"
 )
 
@@ -31,7 +34,7 @@ func TestAScheduledRunEndsAtItsTimeoutWithNoAgent(t *testing.T) {
 func TestAScheduledRunEndsWithItsShimWithNoAgent(t *testing.T) {
 	t.Parallel()
 	r := newRig(t)
-	run := hook("tethered", `trap "" TERM; sleep 6000 & setsid sh -c 'echo $0 $1 $$ >"$LODESTAR_DATA/pids"; exec sleep 6000' $$ $! & wait`)
+	run := hook("tethered", `trap "" TERM; sleep 6000 & child=$!; setsid sleep 6000 & echo $$ $child $! >"$LODESTAR_DATA/pids"; wait`)
 	run.Spec.Schedule, run.Spec.Hooks.Timeout = "* * * * *", spec.Duration(time.Hour)
 	r.Start(run)
 	var text []byte
@@ -42,8 +45,24 @@ func TestAScheduledRunEndsWithItsShimWithNoAgent(t *testing.T) {
 	r.Close()
 	defer r.open()
 	pids, left := strings.Fields(string(text)), must(readRecord(r.Own("instances", run.ID), run.ID))
+	r.loop.Await(func() bool { return tetheredGroups(t, left.Shim) == 2 })
+	killGuard(r, run.ID) // so that only the kernel can end it
 	left.signal(unix.SIGKILL)
 	for _, pid := range pids {
 		r.loop.Await(func() bool { return birth(must(strconv.Atoi(pid))) == "" })
 	}
+}
+
+// tetheredGroups counts a shim's pipes whose ends both signal.
+func tetheredGroups(t *testing.T, shim int) int {
+	tooltest.Root(t) // a shim hides its files
+	ends := 0
+	for _, name := range must(filepath.Glob(fmt.Sprintf("/proc/%d/fdinfo/*", shim))) {
+		var position, flags int
+		info, _ := os.ReadFile(name) // it may have been closed
+		if _, err := fmt.Sscanf(string(info), "pos: %d\nflags: %o", &position, &flags); err == nil && flags&unix.O_ASYNC != 0 {
+			ends++
+		}
+	}
+	return ends / 2
 }

@@ -14,20 +14,9 @@ const errandVariable = "LODESTAR_SHIM_ERRAND"
 
 func isShim() bool { return len(os.Args) > 0 && filepath.Base(os.Args[0]) == Name }
 
-// GiveErrand is for a Command that has yet to start.
+// GiveErrand is for a Command that has yet to start. An errand may make any amount of garbage, so that is collected as usual.
 func GiveErrand(cmd *exec.Cmd, errand string) {
-	cmd.Env = append(cmd.Env, errandVariable+"="+errand, "GOMEMLIMIT=off")
-}
-
-var spawned = make(chan struct{})
-
-// AfterSpawn calls f once the command has been started. An errand may make any amount
-// of garbage, and so turns on its usual collection, but spawn cannot bear one.
-func AfterSpawn(f func()) {
-	go func() {
-		<-spawned
-		f()
-	}()
+	cmd.Env = append(cmd.Env, errandVariable+"="+errand, "GOGC=50", "GOMEMLIMIT=off")
 }
 
 // Errand is empty unless this process is a shim that has one.

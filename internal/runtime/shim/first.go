@@ -26,5 +26,5 @@ func showOwnProcesses() error {
 	return nil
 }
 
-// needsTethers reports whether nothing else would end the command in time, if the shim were killed.
-func (r Request) needsTethers() bool { return r.Timeout != 0 && !r.IsFirst }
+// NeedsTethers reports whether nothing else would end the command in time, if the shim were killed.
+func (r Request) NeedsTethers() bool { return r.Timeout != 0 && !r.IsFirst }

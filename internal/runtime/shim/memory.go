@@ -20,11 +20,9 @@ var heap struct {
 	collected uint64
 }
 
-// collect collects the garbage, if there may be enough. Every loop of a shim calls it, and none waits for spawn or for another's call.
+// collect collects the garbage, if there may be enough. Every loop of a shim calls it.
 func collect() {
-	if !heap.TryLock() {
-		return
-	}
+	heap.Lock()
 	defer heap.Unlock()
 	heap.allocated[0].Name = "/gc/heap/allocs:bytes"
 	metrics.Read(heap.allocated[:])

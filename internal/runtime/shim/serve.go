@@ -81,7 +81,7 @@ func run(request Request, stops <-chan os.Signal, started func(pid int), finishE
 	}
 	exits := make(chan os.Signal, 1)
 	signal.Notify(exits, syscall.SIGCHLD)
-	first, err := spawn(t.Request, output, &t.tied)
+	first, err := spawn(t.Request, output)
 	if err != nil {
 		return failure(err)
 	}

@@ -32,6 +32,9 @@ func init() {
 	if isShim() && Errand() == "" {
 		Serve(nil, nil)
 	}
+	if len(os.Args) > 0 && os.Args[0] == GuardName {
+		guard()
+	}
 }
 
 // Kind says when a command has ended.

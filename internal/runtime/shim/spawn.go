@@ -31,7 +31,7 @@ func OnDoomedThread(f func() error) error {
 }
 
 // spawn starts the command's first process, as the leader of a new session.
-func spawn(r Request, output *os.File, tied *tethers) (pid int, err error) {
+func spawn(r Request, output *os.File) (pid int, err error) {
 	if r.Path == "" {
 		r.Env = os.Environ()
 		if r.Path, err = exec.LookPath(r.Args[0]); err != nil && !errors.Is(err, exec.ErrDot) {
@@ -73,14 +73,6 @@ func spawn(r Request, output *os.File, tied *tethers) (pid int, err error) {
 	if r.User != nil {
 		child.Sys.Credential = &syscall.Credential{Uid: r.User.UID, Gid: r.User.GID, Groups: r.User.Groups}
 	}
-	defer close(spawned)
-	if r.needsTethers() {
-		// The child's own setsid waits to be tied, while the thread that forks it keeps its processor and cannot be
-		// stopped. So there must be another processor, and no collection, which would wait for that thread for ever.
-		runtime.GOMAXPROCS(2)
-		heap.Lock()
-		defer heap.Unlock()
-	}
 	err = OnDoomedThread(func() error {
 		if r.Cgroup != "" && r.Kind != Container {
 			if err := r.Cgroup.Enter(child.Sys); err != nil {
@@ -105,9 +97,6 @@ func spawn(r Request, output *os.File, tied *tethers) (pid int, err error) {
 			if err := r.Landlock.Restrict(); err != nil {
 				return err
 			}
-		}
-		if r.needsTethers() {
-			tied.intercept()
 		}
 		// One of the agent's forks can briefly hold a new file open for writing.
 		const mostAttempts = 8

@@ -35,7 +35,6 @@ type tree struct {
 	launching bool
 	outcome   Outcome
 	overLimit bool
-	tied      tethers
 	mounts    lateMounts
 	// lateMount is where a disk came, if the command was killed for that.
 	lateMount string
@@ -53,12 +52,13 @@ func (t *tree) attend(first int, exits, stops <-chan os.Signal) {
 		t.started(first)
 	}
 	var measure, timeout, follow <-chan time.Time
+	tied := tethers{}
 	if t.Timeout != 0 {
 		timeout = time.After(t.Timeout)
 	}
-	if t.needsTethers() {
+	if t.NeedsTethers() {
 		follow = time.Tick(groupPoll)
-		t.tied.add(first)
+		tied.add(first)
 	}
 	if t.Memory != 0 && t.Cgroup == "" {
 		measure = time.Tick(memoryPoll)
@@ -74,7 +74,7 @@ func (t *tree) attend(first int, exits, stops <-chan os.Signal) {
 		case <-exits:
 		case <-again:
 		case <-follow:
-			t.tied.follow()
+			tied.follow()
 		case <-stops:
 			t.outcome.Interrupted = t.outcome.Interrupted || t.killAt.IsZero()
 			t.stop()
