@@ -5,8 +5,6 @@ import (
 	"encoding/binary"
 	"io"
 	"math/bits"
-	"runtime"
-	"sync"
 
 	"github.com/klauspost/compress/zstd"
 
@@ -170,7 +168,7 @@ func (j *job) frame(w io.Writer, level zstd.EncoderLevel) error {
 	}
 	if j.flags&flagZstd != 0 {
 		if err := j.eachLane(func(l *lane) (err error) {
-			l.stored, err = compress(j.arena, l.stored, level)
+			l.stored, err = compress(j.arena, l.stored, level, zstdWindow)
 			return err
 		}); err != nil {
 			return err
@@ -201,27 +199,6 @@ func (j *job) frame(w io.Writer, level zstd.EncoderLevel) error {
 		}
 	}
 	return nil
-}
-
-// A zstd encoder takes up to 50 MB, so the whole process shares one for each core.
-var (
-	compressing = make(chan struct{}, runtime.GOMAXPROCS(0))
-	compressors = map[zstd.EncoderLevel]*sync.Pool{zstd.SpeedDefault: {}, zstd.SpeedBetterCompression: {}, zstd.SpeedBestCompression: {}}
-)
-
-func compress(arena *offheap.Arena, data []byte, level zstd.EncoderLevel) (_ []byte, err error) {
-	compressing <- struct{}{}
-	defer func() { <-compressing }()
-	z, ok := compressors[level].Get().(*zstd.Encoder)
-	if !ok {
-		z, err = zstd.NewWriter(nil, zstd.WithEncoderLevel(level), zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(zstdWindow),
-			zstd.WithLowerEncoderMem(true), zstd.WithEncoderCRC(false), zstd.WithSingleSegment(false))
-		if err != nil {
-			return nil, err
-		}
-	}
-	defer compressors[level].Put(z)
-	return z.EncodeAll(data, offheap.Spill[byte](arena, z.MaxEncodedSize(len(data)))[:0]), nil
 }
 
 // LooksRandom reports whether data is too evenly spread to compress: its bytes

@@ -100,7 +100,7 @@ func encodeSwift(ctx context.Context, w io.Writer, u Unit, o Options) ([]Cost, e
 		} else if o.Dense && !allRandom(raw) {
 			return lzma.Compress(offheap.Spill[byte](s.memory, len(raw))[:0], raw, s.pause), nil
 		}
-		return compress(s.memory, raw, level)
+		return compress(s.memory, raw, level, streamBlock)
 	})
 	return costsOf(counts, &out, sizes), err
 }

@@ -65,7 +65,7 @@ func framed(t testing.TB, room byte, s streams) []byte {
 	var arena offheap.Arena
 	defer arena.Free()
 	delta := bytes.NewBuffer([]byte{room, swiftExecutables})
-	_, err := s.write(delta, func(raw []byte) ([]byte, error) { return compress(&arena, raw, zstd.SpeedDefault) })
+	_, err := s.write(delta, func(raw []byte) ([]byte, error) { return compress(&arena, raw, zstd.SpeedDefault, streamBlock) })
 	patchtest.Must(t, err)
 	return delta.Bytes()
 }
