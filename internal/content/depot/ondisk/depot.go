@@ -81,6 +81,8 @@ type Depot struct {
 	drafts     drafts
 	// following has a context.CancelFunc for each release whose draft an agent follows.
 	following sync.Map
+	// lines has the draftPage.Elders of each release that it has followed, until that is whole.
+	lines sync.Map
 	// fetches and installs run one at a time for each release and directory.
 	fetches  turns[digest.Sum]
 	installs turns[string]

@@ -123,6 +123,8 @@ func (d *Depot) serveDraft(w http.ResponseWriter, r *http.Request, id digest.Sum
 const (
 	// draftGap is the pause of a follower that has caught up.
 	draftGap = 250 * time.Millisecond
+	// mostLag is how long a page may take one that has.
+	mostLag = time.Second
 	// expectedFor is how long a draft's chunks are kept after its end, for the order to fetch its release.
 	expectedFor = 10 * time.Minute
 )
@@ -143,6 +145,7 @@ func (d *Depot) Expect(id digest.Sum, controller lan.Peer) {
 		d.following.Delete(id)
 		go func() {
 			wait.For(kept, expectedFor)
+			d.lines.Delete(id)
 			d.drafts.end(expected)
 			lease.Close()
 			if !d.store.Has(id) {
@@ -164,13 +167,14 @@ func (d *Depot) stopFollowing(id digest.Sum) {
 func (d *Depot) follow(ctx context.Context, id digest.Sum, controller lan.Peer) {
 	defer d.fetches.take(id)() // so that those behind it in line wait for its chunks
 	var failed []lan.Peer
-	for from := 0; ctx.Err() == nil; {
+	for from, abreast := 0, true; ctx.Err() == nil; {
 		body, err := d.callFor(ctx, id, controller, "drafts/"+id.String()+"/"+strconv.Itoa(d.config.Self.Index)+"/"+strconv.Itoa(from), 64*(batchChunks+mostElders))
 		page, malformed := wire.Decode[draftPage](body)
 		if err != nil || malformed != nil || slices.ContainsFunc(page.Chunks, func(c release.Chunk) bool { return c.Size > release.MaxChunk }) {
 			return
 		}
-		pull := context.WithValue(ctx, abreastKey{}, len(page.Chunks) < batchChunks)
+		d.lines.Store(id, page.Elders)
+		pull, began := context.WithValue(ctx, abreastKey{}, abreast), time.Now()
 		for _, peer := range append(page.Elders, controller) {
 			if slices.Contains(failed, peer) {
 				continue
@@ -183,7 +187,7 @@ func (d *Depot) follow(ctx context.Context, id digest.Sum, controller lan.Peer) 
 				return
 			}
 		}
-		from += len(page.Chunks)
+		from, abreast = from+len(page.Chunks), abreast && time.Since(began) < mostLag
 		if len(page.Chunks) < batchChunks {
 			wait.For(ctx, draftGap)
 		}

@@ -106,3 +106,33 @@ func TestAPatchIsGivenUpOnceAPeerHasSuppliedItsRelease(t *testing.T) {
 		t.Error("the release is not whole")
 	}
 }
+
+func TestAFollowerThatLacksLittleWaitsForNoneThatIsFurtherBehind(t *testing.T) {
+	t.Parallel()
+	site, s := newSite(t, 5), threeUnits(t)
+	leader, agents, p := site[0], site[lan.Replicas:], newTrickle(t, s)
+	applied := p.applyAt(leader, len(p.pieces)/2)
+	// One machine has no chunk, and is the first to ask for a place in line.
+	behind, followers := agents[4], agents[:4]
+	for _, agent := range followers {
+		agent.Expect(s.ID(), lan.Replica(0))
+		eventually(t, "an agent follows", func() bool { return agent.Stored() > 0 })
+		agent.stopFollowing(s.ID())
+	}
+	p.here.Store(int64(len(p.pieces)))
+	ok(t, <-applied)
+	for _, controller := range site[:lan.Replicas] {
+		ok(t, controller.get(s.ID()))
+		for _, machine := range []int{4, 1, 2} {
+			controller.swarms.join(s.ID(), machine)
+		}
+	}
+	for _, agent := range []*member{followers[0], followers[3]} {
+		if ok(t, agent.get(s.ID())); !agent.whole(s) {
+			t.Error("an agent's release is not whole")
+		}
+	}
+	if behind.passing.records != nil {
+		t.Error("the machine that is furthest behind was asked for chunks")
+	}
+}

@@ -89,13 +89,22 @@ func (d *Depot) joinSwarm(ctx context.Context, m *release.Manifest) iter.Seq[lan
 		if !d.config.Self.Machine || lacking < swarmFrom {
 			return
 		}
-		for _, elder := range d.askElders(ctx, id, lacking) {
-			if d.alive(ctx, linePatience(lacking), elder, id) && !yield(elder) {
-				return
+		exhaust := func(elders []lan.Peer) bool {
+			for _, elder := range elders {
+				if d.alive(ctx, linePatience(lacking), elder, id) && !yield(elder) {
+					return false
+				}
+				d.config.Loop.Log().Info("passing over a member that is ahead in line", "release", id.Short(), "peer", elder)
 			}
-			d.config.Loop.Log().Info("passing over a member that is ahead in line", "release", id.Short(), "peer", elder)
+			return true
 		}
-		d.config.Loop.Log().Info("fetching out of line", "release", id.Short())
+		// Nobody in a swarm waits for a machine that has yet to join it, so the two lines make no circle.
+		if ahead, ok := d.lines.Load(id); ok && !exhaust(eldersAfterDraft(ahead.([]lan.Peer))) {
+			return
+		}
+		if exhaust(d.askElders(ctx, id, lacking)) {
+			d.config.Loop.Log().Info("fetching out of line", "release", id.Short())
+		}
 	}
 }
 
@@ -111,6 +120,15 @@ func (d *Depot) askElders(ctx context.Context, id digest.Sum, lacking int64) []l
 		return elders
 	}
 	return nil
+}
+
+// eldersAfterDraft keeps a draft's followers in their order, as one chain for each controller. None has more than
+// those ahead of it there. In the order of asking, one that lacked little would wait, with all behind it, for one that lacked most.
+func eldersAfterDraft(ahead []lan.Peer) []lan.Peer {
+	if len(ahead) < lan.Replicas {
+		return []lan.Peer{lan.Replica(len(ahead))}
+	}
+	return slices.Concat(ahead[lan.Replicas-1:], ahead[:lan.Replicas-1])
 }
 
 // watchElder returns once an elder has stopped both sending and answering, or
