@@ -366,3 +366,4 @@ The changelog has one line for each family of fixes. These are the lines that th
 - A login's token went to any address under the same certificate authority, even an organisation's. Only a fleet's own now stands for the address.
 - A session could change sign-on's claim, and so end every session with no way back in. That now takes a token.
 - `--release` took an image to a cluster that none of its builds fits, with a warning. A container is never emulated, so it is refused.
+- On a disk that ignores letter case, `outbox get` wrote `case` over `Case` and reported both. Names are now fitted to macOS and Windows, and on any system a download replaces nothing.

@@ -61,6 +61,10 @@ func (o *waitOptions) saveFiles(ctx context.Context, term *terminal, client *api
 }
 
 func writeWhole(target string, write func(io.Writer) error) error {
+	return writeNamed(target, write, func(draft files.Draft) error { return draft.Commit(filepath.Base(target)) })
+}
+
+func writeNamed(target string, write func(io.Writer) error, name func(files.Draft) error) error {
 	if !filepath.IsLocal(filepath.Base(target)) { // as NUL and a:b are not on Windows
 		return fmt.Errorf("%s cannot be a file's name on this system", filepath.Base(target))
 	}
@@ -75,7 +79,7 @@ func writeWhole(target string, write func(io.Writer) error) error {
 	if err := write(draft); err != nil {
 		return err
 	}
-	return draft.Commit(filepath.Base(target))
+	return name(draft)
 }
 
 func discardFetch(ctx context.Context, term *terminal, client *api.Client, id uint64) error {

@@ -7,8 +7,10 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
@@ -16,6 +18,7 @@ import (
 	"lodestar/api"
 	"lodestar/internal/content/crate"
 	"lodestar/internal/content/release"
+	"lodestar/internal/platform/disk/files"
 	"lodestar/internal/platform/exit"
 )
 
@@ -27,6 +30,8 @@ type savedFile struct {
 	api.OutboxFile
 	Path    string `json:"path"`
 	Written bool   `json:"written"`
+	// own is its name as this system can have it. Path has that, unless a newer file does.
+	own string
 }
 
 func newOutboxGet(term *terminal) *cobra.Command {
@@ -56,7 +61,7 @@ func newOutboxGet(term *terminal) *cobra.Command {
 		} else if newest {
 			files = files[len(files)-1:]
 		}
-		saved := placeFiles(files, out)
+		saved := placeFiles(system(runtime.GOOS), files, out)
 		moved := func(from, to string) {
 			fmt.Fprintf(term.err, "%s was another file, and is now %s\n", plain(from), plain(to))
 		}
@@ -71,20 +76,21 @@ func newOutboxGet(term *terminal) *cobra.Command {
 }
 
 // placeFiles gives the newest file of each name that name, and each older one NAME.~CRATE~.
-func placeFiles(oldestFirst []api.OutboxFile, dir string) []savedFile {
+func placeFiles(on system, oldestFirst []api.OutboxFile, dir string) []savedFile {
 	saved, used := make([]savedFile, len(oldestFirst)), map[string]bool{}
 	for _, file := range oldestFirst {
-		used[file.Name] = false
+		used[on.fold(on.fit(file.Name))] = false
 	}
 	for at, file := range slices.Backward(oldestFirst) {
-		name := filepath.Base(file.Name)
-		for suffix := fmt.Sprintf(".~%d~", file.Crate); used[name]; suffix += "~" {
-			name = suffixed(file.Name, suffix)
-			if _, anothers := used[name]; anothers {
-				name = file.Name
+		own := filepath.Base(on.fit(file.Name))
+		name := own
+		for suffix := fmt.Sprintf(".~%d~", file.Crate); used[on.fold(name)]; suffix += "~" {
+			name = suffixed(own, suffix)
+			if _, anothers := used[on.fold(name)]; anothers {
+				name = own
 			}
 		}
-		saved[at], used[name] = savedFile{OutboxFile: file, Path: filepath.Join(dir, name), Written: true}, true
+		saved[at], used[on.fold(name)] = savedFile{OutboxFile: file, Path: filepath.Join(dir, name), Written: true, own: own}, true
 	}
 	return saved
 }
@@ -124,7 +130,7 @@ func makeWay(ctx context.Context, files []savedFile, moved func(from, to string)
 		}
 		aside := file.Path
 		for number := 1; paths[aside] || !free(aside); number++ {
-			aside = filepath.Join(filepath.Dir(file.Path), suffixed(file.Name, fmt.Sprintf(".~old%d~", number)))
+			aside = filepath.Join(filepath.Dir(file.Path), suffixed(file.own, fmt.Sprintf(".~old%d~", number)))
 		}
 		if err := os.Rename(file.Path, aside); err != nil {
 			return err
@@ -157,12 +163,13 @@ func findVersion(ctx context.Context, path string, info os.FileInfo, versions []
 func saveAll(ctx context.Context, client *api.Client, box api.OutboxName, files []savedFile) error {
 	group, failed := errgroup.WithContext(ctx)
 	group.SetLimit(downloadsAtOnce)
+	var naming sync.Mutex
 	for _, file := range files {
 		if !file.Written || failed.Err() != nil {
 			continue
 		}
 		group.Go(func() error {
-			err := writeWhole(file.Path, func(w io.Writer) error { return client.OutboxDownload(ctx, box, file.OutboxFile, w) })
+			err := writeNew(file.Path, &naming, func(w io.Writer) error { return client.OutboxDownload(ctx, box, file.OutboxFile, w) })
 			if err != nil {
 				return fmt.Errorf("saving %q: %w", file.Name, err)
 			}
@@ -170,6 +177,23 @@ func saveAll(ctx context.Context, client *api.Client, box api.OutboxName, files 
 		})
 	}
 	return cmp.Or(group.Wait(), ctx.Err())
+}
+
+// writeNew is writeWhole for a path that makeWay has freed. If something is there now, the disk takes two of the names for one.
+func writeNew(path string, naming *sync.Mutex, write func(io.Writer) error) error {
+	return writeNamed(path, write, func(draft files.Draft) error {
+		if err := draft.Sync(); err != nil { // before the lock, so that the others' syncs overlap it
+			return err
+		}
+		naming.Lock()
+		_, absent := os.Lstat(path)
+		err := fmt.Errorf("another file has just taken the name %s; get this one by name into another directory", path)
+		if absent != nil {
+			err = os.Rename(draft.Name(), path)
+		}
+		naming.Unlock()
+		return cmp.Or(err, files.SyncDir(filepath.Dir(path)))
+	})
 }
 
 func printDownloads(w io.Writer, files []savedFile, dir string, all bool) {
