@@ -239,7 +239,10 @@ func (s *site) findLostSoleKeepers(faults []scenario.Fault, rosters []record.Eve
 				keepers = roster.Name
 			}
 		}
-		if losesDisk(f) && keepers == f.Target.String() && !s.votesAlone(during(f).from) {
+		split := slices.ContainsFunc(faults, func(g scenario.Fault) bool {
+			return g.Kind == scenario.Split && g.Target == f.Target && s.votesAlone(during(g).from) && during(f).from <= during(g).to
+		})
+		if losesDisk(f) && keepers == f.Target.String() && split {
 			s.reforming = append(s.reforming, stretch{during(f).from, s.recovered(during(f).to)})
 		}
 	}

@@ -59,6 +59,43 @@ func TestAnAnnouncedImageEmptiesItsMachinesKeeper(t *testing.T) {
 	}
 }
 
+func TestOnlyASplitSinceItsGrowthLeavesASiteOneKeeperToLose(t *testing.T) {
+	const abandon = `{"at":"3000s","op":"deploy","app":"a","clusters":["c"],"priority":"routine","abandon":true}`
+	const all = "controller/0 controller/1 controller/2 machine/0 machine/1 machine/2"
+	split, late, wipe := fault("1s", "split", "controller", 0, "2h"), fault("2000s", "split", "controller", 0, "2h"), fault("2100s", "wipe", "controller", 0, "9s")
+	for _, test := range []struct {
+		faults, keepers string
+		excused         bool
+	}{{split + wipe, "controller/0", true}, {split, "controller/0", false}, {split + wipe, all, false}, {late + wipe, "controller/0", false}} {
+		changed := map[string]record.Event{
+			"saved 3": {Kind: record.Saved, T: 3001, Line: 3, Generation: 4}, "grown": {Kind: record.Grown, Asked: 1, T: 2, Cluster: "c"},
+			"roster": roster(0, test.keepers), "declared": roster(2500, "controller/0 machine/0 machine/1"),
+		}
+		if findings := checkWith(t, small, test.faults, abandon, changed); found(findings, "waited for an operator") == test.excused {
+			t.Errorf("with %+v, the findings are %v", test, findings)
+		}
+	}
+}
+
+func TestOnlyARemovalLeavesAnOldDisksReleaseUninstalled(t *testing.T) {
+	const (
+		putBack = `{"at":"6100s","fault":"stale-disk","target":"cluster/c/controller/0","for":"9s","by":"30m"}`
+		removal = `{"at":"5100s","op":"remove","app":"a","clusters":["c"]}` + "\n"
+		deploy  = `{"at":"5100s","op":"deploy","app":"a","version":3,"change":0,"clusters":["c"],"priority":"routine","broken":true}` + "\n"
+		broken  = `{"at":"5200s","op":"deploy","app":"a","version":%d,"change":0,"clusters":["c"],"priority":"routine","broken":true}`
+	)
+	changed := map[string]record.Event{
+		"saved 3": {Kind: record.Saved, T: 5101, Line: 3, Generation: 4}, "saved 4": {Kind: record.Saved, T: 5201, Line: 4, Generation: 5},
+		"stop e": stop(5150, "e"), "stop f": stop(5150, "f"), "hook 5": hook(5250, 5),
+		"x": start(6120, "x", 0, 2), "y": start(6120, "y", 1, 2), "stop x": stop(6130, "x"), "stop y": stop(6130, "y"),
+	}
+	for ops, excused := range map[string]bool{removal + fmt.Sprintf(broken, 3): true, deploy + fmt.Sprintf(broken, 4): false} {
+		if findings := checkWith(t, small, putBack, ops, changed); found(findings, "left running") == excused {
+			t.Errorf("after %s, the findings are %v", ops, findings)
+		}
+	}
+}
+
 func TestOnlyDamageOnTheVotersComputerExcusesASmallSitesWait(t *testing.T) {
 	for machine, excused := range []bool{true, false} {
 		changed := map[string]record.Event{"x": stop(2000, "c"), "flip": {Kind: record.Damaged, T: 1500, Cluster: "c", Machine: machine}}
