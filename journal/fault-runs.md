@@ -305,3 +305,26 @@ On 66cc4e5b it broke no promise, in 25,298 operations and 3,458 faults, and each
 
 - **`doubt-has-cause` was wrong.** `left` is said of the machine that still has the data, once the site has forgotten the replica's home (`leftBehind`). The rule wanted that very machine to have lost its disk. It now wants a loss in the site since the replica last started there, which is less than `rival` is allowed.
 - **`logbook-is-complete` found a bug, and could not have seen its fix.** The exit now has its status. Its last words are still lost with the full disk. There, and only there, the rule takes an exit with that status, on that machine, within two seconds.
+
+## The rules that seed 571908 showed to be wrong or idle
+
+[That run](checks-of-4.0.md#after-tickets-carriers-compose-and-patches-in-parts) broke one rule wrongly, and hardly used its builders. Someone who wrote none of the product repaired it.
+
+- **`hook-first` was wrong.** Its record shows 98 starts of releases whose files had no hook. The rule now goes by each release's own file. That is stricter too: an app whose every hook was skipped had passed, and so had a hook that no file named. Each has a plant.
+- **`history-true` was too wide.** `replaced` is now wrong once status has shown the generation past its probation, or a later wave has run it.
+- **Builders had no work, since every patch seemed brief.** A replica keeps one that is priced under a second. In `builders`, the ground chose a quick effort for the 400 kB of text. In `sharing`, an upgrade is priced by its changed chunks, and 1 MB of those is cheap, though such a patch took 5 to 10 s on a busy core. Only first installs left the replicas. The writers now change a byte in every chunk of up to 3 MB, and the ground has one core for each replica. Builders then made 25 and 18 patches, where they had made 1 and 3, and 11 of those were urgent. A profile fails as a step if they make fewer than six.
+- **The plant that was not caught, and the rule that was never tried,** were both `replica-checks-urgent`, for that cause.
+- **The flip that nobody felt** struck a builder that had just been emptied. Faults now strike the one at work, and a flip that finds no small file takes a large one.
+
+The manual's promises were then listed again. [P800 to P806](promises.md#older-programs-losses-commits-repeating-plans-and-samples) are new rules, and P99 and P101 gained some. [Eight more](promises.md#promised-by-the-manual-and-judged-by-no-rule) had no row, and have only Go tests.
+
+| New in the run | Its first result, on 04c390cd |
+|---|---|
+| `exits`: faults aimed at a canary's exit | **P101 broke,** both times that the agent was dead across the second exit. With 9e65e7d2 it held under 16 such faults |
+| The same, with the agent cut off | **P128 broke once.** A leader counts a silent machine's last word for three seconds of the wall clock, which the run's clock makes 150. The second exit was 120 s before the probation's end. That is the limit of noticing a death, so the profile now leaves 240 s |
+| `passes`: a plan that repeats, and the samples' budget | **P806 broke.** Each new leader began with a whole day's budget, and 14,176 samples came unasked in 2.8 hours. With f18028cd, 4,208 came in 3.4 |
+| `rewinds`: sites that are put back, or lose unreported outcomes | One false find, of the run's own: it looked for a start only after the last node was up |
+| Commits that take an app along, in `owned` | Held |
+| Reinstalls from 2.0, 3.0 and 3.1, after `released` has raised its fleet | Held. The seed says which package meets a whole site, part of one, and a relay, so one run has three of the nine cases |
+
+The budget is judged from outside: each sample has 49 random bits, so the count that the ground shows gives the least that can have crossed.
