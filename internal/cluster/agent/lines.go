@@ -5,6 +5,7 @@ import (
 	"lodestar/internal/cluster/order"
 	"lodestar/internal/logbook"
 	"lodestar/internal/logbook/lines"
+	"lodestar/internal/logbook/printed"
 	"lodestar/internal/platform/loop"
 	"lodestar/internal/protocol/spec"
 )
@@ -13,22 +14,22 @@ import (
 type Printer interface {
 	Runtime
 	// Output reads from some places on, and context bytes before them. done is never called inside the call.
-	Output(app string, hook bool, after []lines.Place, context int, done func(lines.Output))
+	Output(app string, hook bool, after []printed.Place, context int, done func(printed.Output))
 }
 
 // readOutput gives a slot's output, and what its lines must go through.
-func readOutput(s *slot, hook bool, after []lines.Place, done func(lines.Output, lines.Splitter)) {
+func readOutput(s *slot, hook bool, after []printed.Place, done func(printed.Output, lines.Splitter)) {
 	runtime := s.agent.runtime(s.Runtime)
 	printer, prints := as[Printer](runtime)
 	if !prints {
-		s.agent.loop.Post(func() { done(lines.Output{}, nil) })
+		s.agent.loop.Post(func() { done(printed.Output{}, nil) })
 		return
 	}
 	var secrets mask.Mask
 	if wrapped, ok := runtime.(*masked); ok {
 		secrets = wrapped.masks[s.app].adopted
 	}
-	printer.Output(s.app, hook, after, secrets.Reach(), func(output lines.Output) { done(output, secrets.Lines) })
+	printer.Output(s.app, hook, after, secrets.Reach(), func(output printed.Output) { done(output, secrets.Lines) })
 }
 
 // search answers a Read that chooses among the lines.
@@ -39,10 +40,10 @@ func search(s *slot, read order.Read, done func(text []byte, dropped int64)) {
 		return
 	}
 	query := lines.Query{Pattern: pattern, Oldest: read.Search.Oldest, Newest: read.Search.Newest}
-	readOutput(s, read.Hook, nil, func(output lines.Output, split lines.Splitter) {
+	readOutput(s, read.Hook, nil, func(output printed.Output, split lines.Splitter) {
 		var text []byte
 		var dropped int64
-		s.agent.loop.Go(func() { text, dropped = output.Search(split, query, read.Limit) }, func() { done(text, dropped) })
+		s.agent.loop.Go(func() { text, dropped = lines.Search(output, split, query, read.Limit) }, func() { done(text, dropped) })
 	})
 }
 
@@ -114,21 +115,21 @@ func (f *follower) look() {
 	}
 	pattern, err := spec.ParsePattern(f.keep)
 	if err != nil || f.keep == "" {
-		f.note(lines.Output{}, nil)
+		f.note(printed.Output{}, nil)
 		return
 	}
 	f.reading = true
-	readOutput(s, f.job, f.tally.Read, func(output lines.Output, split lines.Splitter) {
+	readOutput(s, f.job, f.tally.Read, func(output printed.Output, split lines.Splitter) {
 		var matches []lines.Match
 		now := a.recorder.Now()
-		a.loop.Go(func() { matches = output.Matches(split, pattern, now) }, func() {
+		a.loop.Go(func() { matches = lines.Matches(output, split, pattern, now) }, func() {
 			f.reading = false
 			f.note(output, matches)
 		})
 	})
 }
 
-func (f *follower) note(output lines.Output, matches []lines.Match) {
+func (f *follower) note(output printed.Output, matches []lines.Match) {
 	s, a := f.slot, f.slot.agent
 	now := a.recorder.Now()
 	if output.Missed && f.looked {

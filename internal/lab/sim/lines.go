@@ -10,7 +10,7 @@ import (
 	"lodestar/internal/lab/usage"
 	"lodestar/internal/lab/world"
 	"lodestar/internal/logbook"
-	"lodestar/internal/logbook/lines"
+	"lodestar/internal/logbook/printed"
 	"lodestar/internal/platform/lan"
 	"lodestar/internal/protocol/spec"
 )
@@ -56,13 +56,13 @@ func (r *runtime) beginPrintout(in *instance) {
 }
 
 // Output counts a place in errors, and not in bytes.
-func (r *runtime) Output(app string, hook bool, after []lines.Place, _ int, done func(lines.Output)) {
-	var output lines.Output
+func (r *runtime) Output(app string, hook bool, after []printed.Place, _ int, done func(printed.Output)) {
+	var output printed.Output
 	kept := slices.DeleteFunc(slices.Clone(r.printouts), func(p printout) bool { return p.App != app || p.Once != hook })
 	for _, p := range kept[max(0, len(kept)-2):] {
-		var log lines.Log
+		var log printed.Log
 		var from int64
-		if at := slices.IndexFunc(after, func(place lines.Place) bool { return place.File == p.id }); at >= 0 {
+		if at := slices.IndexFunc(after, func(place printed.Place) bool { return place.File == p.id }); at >= 0 {
 			from = after[at].Offset
 		}
 		now := r.run.commander.now()
@@ -71,11 +71,11 @@ func (r *runtime) Output(app string, hook bool, after []lines.Place, _ int, done
 			if p.noisy() {
 				cause = strings.Map(func(digit rune) rune { return digit - '0' + 'k' }, fmt.Sprint(n)) + strings.Repeat(" and so on", 20)
 			}
-			log.Stamps = append(log.Stamps, lines.Stamp{Offset: len(log.Text), Age: now - p.From - time.Duration(n)*p.period()})
+			log.Stamps = append(log.Stamps, printed.Stamp{Offset: len(log.Text), Age: now - p.From - time.Duration(n)*p.period()})
 			log.Text = fmt.Appendf(log.Text, "error %d: no %s\nserved %d\n", n, cause, n)
 		}
 		log.Whole = len(log.Text)
-		output.Logs, output.Next = append(output.Logs, log), append(output.Next, lines.Place{File: p.id, Offset: p.errors(now)})
+		output.Logs, output.Next = append(output.Logs, log), append(output.Next, printed.Place{File: p.id, Offset: p.errors(now)})
 	}
 	r.process.Post(func() { done(output) })
 }

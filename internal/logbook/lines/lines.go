@@ -12,47 +12,9 @@ import (
 	"slices"
 	"time"
 	"unicode/utf8"
+
+	"lodestar/internal/logbook/printed"
 )
-
-// Place is how far one log has been read.
-type Place struct {
-	_ struct{} `cbor:",toarray"`
-	// File tells a file from any other that has had its name.
-	File   uint64
-	Offset int64
-}
-
-// Output is what an app's latest start, and the one before, have printed after some places.
-type Output struct {
-	// Logs are the oldest first.
-	Logs []Log
-	// Next is where the lines that are whole end.
-	Next []Place
-	// Missed is set if some was overwritten before it was read.
-	Missed bool
-}
-
-// Unfinished reports whether a line may go on.
-func (o Output) Unfinished() bool {
-	return slices.ContainsFunc(o.Logs, func(l Log) bool { return l.Whole < len(l.Text) })
-}
-
-// Log is the output of one start.
-type Log struct {
-	// Text[From:] is new. What comes before lets a mask find a secret that began there.
-	// Text[Whole:] is a line that may go on.
-	Text        []byte
-	From, Whole int
-	// Stamps are in order. Age is that of the last write, which stands for a line before the first stamp.
-	Stamps []Stamp
-	Age    time.Duration
-}
-
-// Stamp says how long ago the bytes from an offset until the next stamp's were written, in fleet time.
-type Stamp struct {
-	Offset int
-	Age    time.Duration
-}
 
 // Splitter yields a text's lines with their secrets masked, and with their offsets in the text.
 type Splitter func(text []byte) iter.Seq2[int, []byte]
@@ -65,7 +27,7 @@ type line struct {
 }
 
 // each yields the lines that begin before end, and match.
-func (l Log) each(split Splitter, pattern *regexp.Regexp, end int, yield func(line)) {
+func each(l printed.Log, split Splitter, pattern *regexp.Regexp, end int, yield func(line)) {
 	found, stamps := line{age: l.Age}, l.Stamps
 	for offset, text := range split(l.Text) {
 		for ; len(stamps) > 0 && stamps[0].Offset <= offset; stamps = stamps[1:] {
@@ -85,11 +47,11 @@ type Query struct {
 }
 
 // Search gives the last of the chosen lines that fit in limit bytes, and counts the others.
-func (o Output) Search(split Splitter, q Query, limit int) (text []byte, dropped int64) {
+func Search(o printed.Output, split Splitter, q Query, limit int) (text []byte, dropped int64) {
 	var kept [][]byte
 	size := 0
 	for _, log := range o.Logs {
-		log.each(split, q.Pattern, len(log.Text), func(l line) {
+		each(log, split, q.Pattern, len(log.Text), func(l line) {
 			if q.Oldest != 0 && l.age > q.Oldest || l.dated && l.age < q.Newest {
 				return
 			}

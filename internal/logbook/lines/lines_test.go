@@ -11,6 +11,7 @@ import (
 	"lodestar/internal/cluster/agent/mask"
 	"lodestar/internal/logbook"
 	"lodestar/internal/logbook/lines"
+	"lodestar/internal/logbook/printed"
 )
 
 var (
@@ -18,8 +19,8 @@ var (
 	plain    = mask.Mask{}.Lines
 )
 
-func outputOf(text string) lines.Output {
-	return lines.Output{Logs: []lines.Log{{Text: []byte(text), Whole: len(text)}}}
+func outputOf(text string) printed.Output {
+	return printed.Output{Logs: []printed.Log{{Text: []byte(text), Whole: len(text)}}}
 }
 
 func TestNoCutShowsAPartOfASecret(t *testing.T) {
@@ -30,9 +31,9 @@ func TestNoCutShowsAPartOfASecret(t *testing.T) {
 		dots := strings.Repeat(".", pad)
 		output := outputOf("error" + dots + secret + "\n" + secret + dots + "error\nerror " + encoded[:9] + "\n" + encoded[9:] + " error" + dots + "\n" +
 			"error " + secret[:3] + "\xff" + secret[3:] + "\n")
-		found, _ := output.Search(split, lines.Query{Pattern: anyError}, 1+pad)
+		found, _ := lines.Search(output, split, lines.Query{Pattern: anyError}, 1+pad)
 		var texts []string
-		for _, match := range output.Matches(split, anyError, 0) {
+		for _, match := range lines.Matches(output, split, anyError, 0) {
 			texts = append(texts, match.Text)
 		}
 		if len(found) > 1+pad || len(texts) != 5 || strings.Contains(texts[4], secret) {
@@ -49,7 +50,7 @@ func TestNoCutShowsAPartOfASecret(t *testing.T) {
 func TestAPatternCannotTestAGuessAtASecret(t *testing.T) {
 	output, split := outputOf("login with open-sesame\n"), mask.Of("open-sesame").Lines
 	for pattern, want := range map[string]string{"with o": "", "sesame": "", `with \*`: "login with ***\n"} {
-		if found, dropped := output.Search(split, lines.Query{Pattern: regexp.MustCompile(pattern)}, 100); string(found) != want || dropped != 0 {
+		if found, dropped := lines.Search(output, split, lines.Query{Pattern: regexp.MustCompile(pattern)}, 100); string(found) != want || dropped != 0 {
 			t.Errorf("%s finds %q, and %d more", pattern, found, dropped)
 		}
 	}
@@ -57,11 +58,11 @@ func TestAPatternCannotTestAGuessAtASecret(t *testing.T) {
 
 func TestASearchKeepsToItsTimesAndGivesTheLastThatFit(t *testing.T) {
 	output := outputOf("error a\nerror b\nfine\nerror c\nerror d")
-	output.Logs[0].Stamps = []lines.Stamp{{0, 3 * time.Hour}, {8, 2 * time.Hour}, {29, time.Minute}}
+	output.Logs[0].Stamps = []printed.Stamp{{Offset: 0, Age: 3 * time.Hour}, {Offset: 8, Age: 2 * time.Hour}, {Offset: 29, Age: time.Minute}}
 	undated := outputOf("error e\n")
 	undated.Logs[0].Age = time.Hour
 	for _, c := range []struct {
-		output         lines.Output
+		output         printed.Output
 		oldest, newest time.Duration
 		limit          int
 		want           string
@@ -74,19 +75,19 @@ func TestASearchKeepsToItsTimesAndGivesTheLastThatFit(t *testing.T) {
 		{undated, 3 * time.Hour, 2 * time.Hour, 100, "error e\n", 0},
 		{undated, time.Minute, 0, 100, "", 0},
 	} {
-		if found, dropped := c.output.Search(plain, lines.Query{Pattern: anyError, Oldest: c.oldest, Newest: c.newest}, c.limit); string(found) != c.want || dropped != c.dropped {
+		if found, dropped := lines.Search(c.output, plain, lines.Query{Pattern: anyError, Oldest: c.oldest, Newest: c.newest}, c.limit); string(found) != c.want || dropped != c.dropped {
 			t.Errorf("from %v to %v ago it found %q and %d more, not %q", c.oldest, c.newest, found, dropped, c.want)
 		}
 	}
 }
 
 // playDay gives the events of an app that prints something each minute.
-func playDay(printed func(minute int) string) (events []logbook.Event, count int) {
+func playDay(says func(minute int) string) (events []logbook.Event, count int) {
 	var tally lines.Tally
 	for minute := 0; minute < 24*60 || tally.Waits(); minute++ {
 		now := int64(1e9 + 60*minute)
 		if minute < 24*60 {
-			tally.Add(outputOf(printed(minute)).Matches(plain, anyError, now), now)
+			tally.Add(lines.Matches(outputOf(says(minute)), plain, anyError, now), now)
 		}
 		events = append(events, tally.Tell(now)...)
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"lodestar/internal/logbook"
+	"lodestar/internal/logbook/printed"
 )
 
 const (
@@ -38,11 +39,11 @@ func (m *Match) add(more Match) {
 }
 
 // Matches gives the whole lines that match, with like ones together, in the order of the first of each.
-func (o Output) Matches(split Splitter, pattern *regexp.Regexp, now int64) (matches []Match) {
+func Matches(o printed.Output, split Splitter, pattern *regexp.Regexp, now int64) (matches []Match) {
 	var rest Match
 	places := map[string]int{}
 	for _, log := range o.Logs {
-		log.each(split, pattern, log.Whole, func(l line) {
+		each(log, split, pattern, log.Whole, func(l line) {
 			found := Match{Count: 1, First: now - int64(l.age/time.Second)}
 			// To drop a bad byte would join what lay on either side of it, which the mask has not seen together.
 			text := strings.TrimSpace(strings.ToValidUTF8(string(excerpt(l.text, pattern, logbook.LongestText)), "?"))
@@ -67,8 +68,8 @@ func (o Output) Matches(split Splitter, pattern *regexp.Regexp, now int64) (matc
 
 // Tally is what one machine remembers of one app's lines. It is stored, so that a restart counts none twice.
 type Tally struct {
-	Read  []Place `cbor:"1,keyasint,omitempty"`
-	Kinds []Kind  `cbor:"2,keyasint,omitempty"`
+	Read  []printed.Place `cbor:"1,keyasint,omitempty"`
+	Kinds []Kind          `cbor:"2,keyasint,omitempty"`
 	// PaidUntil is when the new lines so far would have ended, a newGap apart.
 	PaidUntil int64 `cbor:"3,keyasint,omitempty"`
 	// Missed is since when output has gone unread, or 0. MissTold is when that was last told.
@@ -86,10 +87,10 @@ type Kind struct {
 }
 
 // Advance takes an Output's Next. Earlier places stay a while, since a job, or another runtime, has other logs.
-func (t *Tally) Advance(next []Place) {
+func (t *Tally) Advance(next []printed.Place) {
 	const mostPlaces = 8
-	moved := func(old Place) bool {
-		return slices.ContainsFunc(next, func(p Place) bool { return p.File == old.File })
+	moved := func(old printed.Place) bool {
+		return slices.ContainsFunc(next, func(p printed.Place) bool { return p.File == old.File })
 	}
 	t.Read = slices.Concat(next, slices.DeleteFunc(t.Read, moved))
 	t.Read = t.Read[:min(len(t.Read), mostPlaces)]

@@ -9,7 +9,7 @@ import (
 	"syscall"
 	"time"
 
-	"lodestar/internal/logbook/lines"
+	"lodestar/internal/logbook/printed"
 )
 
 // endsLine is the silence after which a line with no end counts as whole.
@@ -18,7 +18,7 @@ const endsLine = 5 * time.Second
 // Reading says what Read is to give.
 type Reading struct {
 	// After is the Next of the last reading. Context is how many bytes before those are wanted too.
-	After   []lines.Place
+	After   []printed.Place
 	Context int
 	// Now is by the wall clock, and Speed makes ages fleet time.
 	Now   time.Time
@@ -26,7 +26,7 @@ type Reading struct {
 }
 
 // Read gives what a log and the one before it have after some places. It passes over one that is Unmasked.
-func Read(path string, r Reading) (output lines.Output, err error) {
+func Read(path string, r Reading) (output printed.Output, err error) {
 	err = withLock(path, func() (err error) {
 		for _, log := range []string{path + previousSuffix, path} {
 			if !Unmasked(log) {
@@ -63,20 +63,20 @@ func (r Reading) age(of time.Time) time.Duration {
 	return time.Duration(float64(max(0, r.Now.Sub(of))) * r.Speed)
 }
 
-func (r Reading) add(output *lines.Output, path string, log parts, trimmed mark) error {
+func (r Reading) add(output *printed.Output, path string, log parts, trimmed mark) error {
 	first := trimmed.offset
 	files, from, known := partsOf(path, log), first, false
 	if len(files) == 0 {
 		return nil
 	}
 	for _, p := range files {
-		if at := slices.IndexFunc(r.After, func(place lines.Place) bool { return place.File == p.id }); at >= 0 {
+		if at := slices.IndexFunc(r.After, func(place printed.Place) bool { return place.File == p.id }); at >= 0 {
 			from, known = max(first, p.start+min(r.After[at].Offset, p.size)), true
 		}
 	}
 	output.Missed = output.Missed || !known && trimmed.lines > 0
 	start, written := max(first, from-int64(r.Context)), files[len(files)-1].written
-	found := lines.Log{Text: make([]byte, log.size-start), From: int(from - start), Age: r.age(written)}
+	found := printed.Log{Text: make([]byte, log.size-start), From: int(from - start), Age: r.age(written)}
 	size, err := log.ReadAt(found.Text, start)
 	if err != nil && !errors.Is(err, io.EOF) { // a Writer may take back a few bytes
 		return err
@@ -85,14 +85,14 @@ func (r Reading) add(output *lines.Output, path string, log parts, trimmed mark)
 	if r.Now.Sub(written).Abs() < endsLine {
 		found.Whole = max(found.From, bytes.LastIndexByte(found.Text, '\n')+1)
 	}
-	var next lines.Place
+	var next printed.Place
 	for i, p := range files {
 		for _, s := range p.stamps {
 			// A stamp stands for all of its second.
-			found.Stamps = append(found.Stamps, lines.Stamp{Offset: int(p.start + s.offset - start), Age: r.age(time.Unix(s.second, 0).Add(time.Second / 2))})
+			found.Stamps = append(found.Stamps, printed.Stamp{Offset: int(p.start + s.offset - start), Age: r.age(time.Unix(s.second, 0).Add(time.Second / 2))})
 		}
 		if end := start + int64(found.Whole); i == 0 || end >= p.start {
-			next = lines.Place{File: p.id, Offset: end - p.start}
+			next = printed.Place{File: p.id, Offset: end - p.start}
 		}
 	}
 	output.Logs, output.Next = append(output.Logs, found), append(output.Next, next)

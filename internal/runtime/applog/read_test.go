@@ -9,19 +9,19 @@ import (
 	"testing"
 	"time"
 
-	"lodestar/internal/logbook/lines"
+	"lodestar/internal/logbook/printed"
 )
 
 // reader takes what is new and whole, as an agent does.
 type reader struct {
 	t      *testing.T
 	path   string
-	places []lines.Place
+	places []printed.Place
 	text   strings.Builder
 	missed bool
 }
 
-func (r *reader) read() lines.Output {
+func (r *reader) read() printed.Output {
 	// It reads at the time of the last write, so that no stall makes a line whole.
 	info, _ := os.Stat(r.path)
 	output, err := Read(r.path, Reading{After: r.places, Context: 10, Now: info.ModTime(), Speed: 1})

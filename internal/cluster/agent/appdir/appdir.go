@@ -33,7 +33,7 @@ import (
 	"lodestar/internal/cluster/agent"
 	"lodestar/internal/content/digest"
 	"lodestar/internal/content/release"
-	"lodestar/internal/logbook/lines"
+	"lodestar/internal/logbook/printed"
 	"lodestar/internal/platform/disk/ballast"
 	"lodestar/internal/platform/disk/files"
 	"lodestar/internal/platform/loop"
@@ -215,15 +215,15 @@ func (s *Tree) Tail(app string, hook bool, limit int, done func(tail []byte, dro
 }
 
 // Output implements agent.Printer.
-func (s *Tree) Output(app string, hook bool, after []lines.Place, context int, done func(lines.Output)) {
-	var output lines.Output
+func (s *Tree) Output(app string, hook bool, after []printed.Place, context int, done func(printed.Output)) {
+	var output printed.Output
 	speed := s.loop.Speed()
 	s.loop.Go(func() {
 		var err error
 		output, err = applog.Read(s.LogPath(app, hook), applog.Reading{After: after, Context: context, Now: time.Now(), Speed: speed})
 		if err != nil {
 			s.Warn("cannot read a log", err)
-			output = lines.Output{}
+			output = printed.Output{}
 		}
 	}, func() { done(output) })
 }
