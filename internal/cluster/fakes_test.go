@@ -201,6 +201,8 @@ type fakeRuntime struct {
 	// upgraded makes its next agent say that it is not the installed program.
 	upgraded bool
 	services map[string]string
+	// senders are those of the last app whose addresses it was told.
+	senders string
 	// unheard are the exits that came while it had no agent.
 	unheard []unheardExit
 	// firstCheck is how long a new agent takes to find a survivor healthy.

@@ -3,6 +3,7 @@ package cluster
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"lodestar/internal/protocol/spec"
 )
@@ -39,4 +40,23 @@ func TestAPercentageOfTheReplicasIsReplacedAtOnce(t *testing.T) {
 		s.install(next)
 	}
 	equal(t, "the fewest healthy", s.fewest, 7)
+}
+
+func TestAnAppsUsersAreToldEveryAddressOfItsMachines(t *testing.T) {
+	t.Parallel()
+	s, next := newSite(t, 1, 2), intent(1, "a")
+	next.Spec.Replicas, next.Spec.Discover = 2, []string{web}
+	s.install(next)
+	expect := func(machine int, addresses []string, want string) {
+		t.Helper()
+		m := s.machines[machine]
+		m.Process().Post(func() { m.agent.SetAddresses(addresses) })
+		s.Run(time.Minute)
+		equal(t, "the senders", s.machines[0].senders, want)
+	}
+	expect(0, []string{"10.0.0.1", "127.0.0.1"}, "")
+	expect(1, []string{"10.0.0.2", "127.0.0.1"}, "10.0.0.1 10.0.0.2 127.0.0.1")
+	s.leader().Kill()
+	expect(1, []string{"10.0.0.3"}, "10.0.0.1 10.0.0.3 127.0.0.1")
+	expect(1, nil, "")
 }

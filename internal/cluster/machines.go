@@ -84,7 +84,7 @@ func (h *agents) Receive(peer lan.Peer, data []byte) {
 			c.reporter.changed(true)
 		}
 		m.Present, m.Heard, m.Incarnation, m.Level, m.Told = true, true, news.Incarnation, news.Level, true
-		m.Offer, m.Hardware = news.Offer, news.Hardware
+		m.Offer, m.Hardware, m.Addresses = news.Offer, news.Hardware, nil
 		m.MostEntries, m.FirstEpoch, m.StartEpoch = news.MostEntries, news.FirstEpoch, news.StartEpoch
 		m.Architecture, m.Copied, m.Upgraded = news.Architecture, news.Copied, news.Upgraded
 		for _, s := range m.Slots {
@@ -102,6 +102,10 @@ func (h *agents) Receive(peer lan.Peer, data []byte) {
 	if news.Host != "" && news.Host != m.Host {
 		m.Host = news.Host
 		c.machinesChanged()
+	}
+	if news.Addresses != nil {
+		m.Addresses = *news.Addresses
+		c.touchAll()
 	}
 	if news.Entry != nil {
 		c.binder.Take(peer.Index, *news.Entry)

@@ -57,6 +57,7 @@ func (l addressLists) of(v *place.View, name string) (service order.Service, com
 	if !known {
 		list.App, list.Spread = name, v.Interchangeable(name)
 		list.Addresses, list.complete = v.AddressesOf(name)
+		list.Senders = place.Senders(v.Machines, list.Addresses)
 		l[name] = list
 	}
 	return list.Service, list.complete
@@ -72,7 +73,8 @@ func (c *Controller) publish(a *tracked, s *place.Slot, version *order.Version, 
 		service, complete := lists.of(c.view(a), name)
 		told, ok := m.services[name]
 		hasBetter := !ok && !complete && !starting // from an earlier leader
-		if hasBetter || ok && slices.Equal(told.Addresses, service.Addresses) && told.Spread == service.Spread {
+		isSame := slices.Equal(told.Addresses, service.Addresses) && told.Spread == service.Spread && slices.Equal(told.Senders, service.Senders)
+		if hasBetter || ok && isSame {
 			continue
 		}
 		if m.services == nil {

@@ -168,7 +168,9 @@ func (s *rig) bootAgent(m *fakeRuntime, p *world.Process) {
 		Loop: p, KV: p.KV(), Known: p.KV(), Tags: m, Freezes: m.Freezes, Net: p.Net(), Depot: m.member, Cluster: "moon", Machine: m.index,
 		MostEntries: 1000 * m.index, Machines: len(s.machines), Files: s.files, Alone: s.listed < lan.Replicas,
 		Host: func() string { return m.name }, Labels: map[string]string{"odd": fmt.Sprint(m.index%2 == 1)},
-		Publish:  func(service order.Service) { m.services[service.App] = strings.Join(service.Addresses, " ") },
+		Publish: func(service order.Service) {
+			m.services[service.App], m.senders = strings.Join(service.Addresses, " "), strings.Join(service.Senders, " ")
+		},
 		Runtimes: map[spec.Runtime]agent.Runtime{spec.Process: m, spec.Self: fakeSelf{m}},
 	}
 	if s.dumps != nil {

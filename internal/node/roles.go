@@ -326,6 +326,9 @@ func (p *process) runAgent(ctx context.Context, seams agentSeams) error {
 	if p.within == nil {
 		p.warnings.into("", a.Note)
 	}
+	if err := followAddresses(ctx, func(addresses []string) { p.loop.Post(func() { a.SetAddresses(addresses) }) }); err != nil {
+		p.log.Warn("cannot follow this machine's addresses, so any host may answer a datagram for its apps", "error", err)
+	}
 	self.Cleared = a.Cleared
 	p.probes = append(p.probes, func(r *reading) { r.addAgent(a) })
 	go footprint.ShrinkWhenIdle(ctx)

@@ -95,6 +95,9 @@ type Config struct {
 // Agent is one machine's agent. Its slots need not outlive it: the keepers, who are
 // asked before each start, keep the promises whatever it forgets.
 type Agent struct {
+	// addresses is nil until SetAddresses.
+	addresses *[]string
+
 	// handed is how far a leader had come with each snapshot.
 	handed map[uint64]handedParts
 
@@ -240,6 +243,14 @@ func (a *Agent) host() string {
 	return order.Brief(a.config.Host())
 }
 
+// SetAddresses takes all of the machine's own, at first and after each change.
+func (a *Agent) SetAddresses(addresses []string) {
+	if a.addresses == nil || !slices.Equal(addresses, *a.addresses) {
+		a.addresses = new(append([]string{}, addresses...)) // nil would be sent as no news
+		a.tell(spec.SelfApp, order.Encode(order.FromAgent{Addresses: a.addresses}))
+	}
+}
+
 // tell sends news of an app to the leader, and to the controllers that have none.
 func (a *Agent) tell(app string, news []byte) {
 	for index, s := range a.sessions {
@@ -373,7 +384,7 @@ func (a *Agent) greet(controller int, hello order.Hello) {
 	answer := order.FromAgent{
 		Incarnation: a.incarnation, Hello: hello.Seq, Host: a.host(), Labels: a.config.Labels, FirstEpoch: a.firstEpoch(), StartEpoch: a.startEpoch,
 		Level: level.Top, Architecture: a.config.Architecture, MostEntries: a.config.MostEntries, Copied: a.config.Copied, Upgraded: a.config.Upgraded,
-		Offer: a.config.Offer.Total(), Hardware: a.config.Hardware,
+		Offer: a.config.Offer.Total(), Hardware: a.config.Hardware, Addresses: a.addresses,
 	}
 	for _, s := range a.sorted() {
 		if !a.shows(controller, s.app) {

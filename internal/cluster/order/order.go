@@ -102,6 +102,8 @@ type Service struct {
 	Addresses []string `cbor:"2,keyasint,omitempty"`
 	// Spread is set if none is a stateful replica, so that a connection may go to any.
 	Spread bool `cbor:"300,keyasint,omitempty"`
+	// Senders has every address of those machines, from any of which a datagram may be answered. It is empty unless all have said.
+	Senders []string `cbor:"921,keyasint,omitempty"`
 }
 
 // Read asks for the end of a log.
@@ -277,6 +279,8 @@ type FromAgent struct {
 	Labels   map[string]string `cbor:"5,keyasint,omitempty"`
 	Tail     *Tail             `cbor:"6,keyasint,omitempty"`
 	Readings *Readings         `cbor:"300,keyasint,omitempty"`
+	// Addresses are all that the machine has, or none if it cannot tell. They come in the answer to a Hello, and alone after a change.
+	Addresses *[]string `cbor:"921,keyasint,omitempty"`
 	// Epoch and Term, sent alone, refuse a leader from before them.
 	Epoch uint64 `cbor:"7,keyasint,omitempty"`
 	Term  uint64 `cbor:"30,keyasint,omitempty"`

@@ -71,6 +71,26 @@ func (v *View) AddressesOf(name string) (addresses []string, complete bool) {
 	return addresses, complete
 }
 
+// Senders is order.Service.Senders for some instances' addresses.
+func Senders(machines []Machine, instances []string) (senders []string) {
+	hosts := map[string]bool{}
+	for _, instance := range instances {
+		host, _, _ := net.SplitHostPort(instance) // View.address joined them
+		hosts[host] = true
+	}
+	for i := range machines {
+		switch m := &machines[i]; {
+		case !hosts[m.Host]:
+		case len(m.Addresses) == 0:
+			return nil
+		default:
+			senders = append(senders, m.Addresses...)
+		}
+	}
+	slices.Sort(senders)
+	return slices.Compact(senders)
+}
+
 // ports has that of each instance that is up and has one. It is 0 until an agent that has restarted has checked the instance.
 func (s *Slot) ports() (ports []int) {
 	if s.Up() && (s.Port != 0 || s.Unchecked) {

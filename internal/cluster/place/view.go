@@ -58,6 +58,7 @@ type Machine struct {
 	Told         bool
 	Incarnation  uint64
 	Host         string
+	Addresses    []string
 	Labels       map[string]string
 	Level        level.Level
 	Architecture spec.Architectures

@@ -59,7 +59,7 @@ func (f *Forwarder) relayDatagrams() {
 			}
 			delete(flows, client)
 			makeRoom(flows)
-			current = &flow{Conn: loosen(conn), address: address}
+			current = &flow{Conn: loosen(conn, func(from netip.Addr) bool { return f.senders.mayAnswerFor(address, from) }), address: address}
 			flows[client] = current
 			answering.Go(func() { current.answer(f.datagrams, client) })
 		}

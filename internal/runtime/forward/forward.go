@@ -34,6 +34,8 @@ type Service struct {
 	List string
 	// Spread is a file that exists if the instances stand in for each other. Without it, only the first is used.
 	Spread string
+	// Senders is a file with a SendersText.
+	Senders string
 	// Initial is used until the list has had any address. A start may be given an unhealthy instance, to mend it.
 	Initial string
 }

@@ -26,7 +26,7 @@ func must[T any](value T, err error) T {
 
 func newService(t testing.TB, spread bool) Service {
 	dir := t.TempDir()
-	service := Service{List: filepath.Join(dir, "list"), Spread: filepath.Join(dir, "spread")}
+	service := Service{List: filepath.Join(dir, "list"), Spread: filepath.Join(dir, "spread"), Senders: filepath.Join(dir, "senders")}
 	if spread {
 		must(0, os.WriteFile(service.Spread, nil, 0o600))
 	}

@@ -16,6 +16,7 @@ import (
 
 // Forwarder serves one port, for the rest of its process's life.
 type Forwarder struct {
+	senders   *senders
 	routes    *routes
 	streams   *streams
 	datagrams *net.UDPConn
@@ -30,7 +31,7 @@ func Serve(port Port) (*Forwarder, error) {
 	if err != nil {
 		return nil, err
 	}
-	f := &Forwarder{routes: &routes{service: port.Service}, datagrams: datagrams.(*net.UDPConn), relayed: make(chan struct{})}
+	f := &Forwarder{routes: &routes{service: port.Service}, senders: &senders{path: port.Senders}, datagrams: datagrams.(*net.UDPConn), relayed: make(chan struct{})}
 	if f.streams, err = newStreams(port.Files[0], f.routes); err != nil {
 		return nil, err
 	}

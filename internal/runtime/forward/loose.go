@@ -3,6 +3,7 @@ package forward
 import (
 	"errors"
 	"net"
+	"net/netip"
 
 	"golang.org/x/sys/unix"
 )
@@ -12,10 +13,12 @@ import (
 type loose struct {
 	*net.UDPConn
 	server *net.UDPAddr
+	// isServers reports whether another address is one of those.
+	isServers func(netip.Addr) bool
 }
 
 // loosen replaces a connected UDP socket, or else returns it.
-func loosen(connected net.Conn) net.Conn {
+func loosen(connected net.Conn, isServers func(netip.Addr) bool) net.Conn {
 	local := connected.LocalAddr().(*net.UDPAddr)
 	conn, err := net.ListenUDP("udp", &net.UDPAddr{IP: local.IP, Zone: local.Zone})
 	if err != nil {
@@ -30,7 +33,7 @@ func loosen(connected net.Conn) net.Conn {
 	if raw, err := conn.SyscallConn(); err == nil { // each step fails only for a closed socket
 		_ = raw.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), level, option, 1) })
 	}
-	return loose{conn, connected.RemoteAddr().(*net.UDPAddr)}
+	return loose{conn, connected.RemoteAddr().(*net.UDPAddr), isServers}
 }
 
 func (l loose) Write(datagram []byte) (int, error) {
@@ -43,8 +46,13 @@ func (l loose) Write(datagram []byte) (int, error) {
 
 func (l loose) Read(buffer []byte) (int, error) {
 	for {
-		if size, from, err := l.ReadFromUDPAddrPort(buffer); err != nil || int(from.Port()) == l.server.Port {
+		size, from, err := l.ReadFromUDPAddrPort(buffer)
+		if err != nil || int(from.Port()) == l.server.Port && l.mayAnswer(from.Addr().Unmap()) {
 			return size, err
 		}
 	}
+}
+
+func (l loose) mayAnswer(from netip.Addr) bool {
+	return from == l.server.AddrPort().Addr().Unmap() || l.isServers(from)
 }

@@ -24,6 +24,7 @@ func (r *Runtime) Publish(service order.Service) {
 	} else if !service.Spread && !errors.Is(absent, fs.ErrNotExist) {
 		err = os.Remove(files.Spread)
 	}
+	err = errors.Join(err, os.MkdirAll(r.Path("senders"), 0o700), r.Replace(files.Senders, forward.SendersText(service.Addresses, service.Senders), 0o600))
 	var text strings.Builder
 	for _, address := range service.Addresses {
 		text.WriteString(address + "\n")
@@ -46,7 +47,7 @@ func (r *Runtime) Addresses(app string) []string {
 }
 
 func (r *Runtime) service(app string) forward.Service {
-	return forward.Service{List: r.Path("services", app), Spread: r.Path("spread", app)}
+	return forward.Service{List: r.Path("services", app), Spread: r.Path("spread", app), Senders: r.Path("senders", app)}
 }
 
 // openForwards takes a port for each address that the permit gave, and each that the app publishes. One that the app sets itself is left alone.

@@ -66,6 +66,25 @@ func TestWhatAHookSendsJustBeforeItEndsArrives(t *testing.T) {
 	}
 }
 
+func TestAStableAddressTakesNoAnswerFromAnotherMachine(t *testing.T) {
+	r, buffer := newRig(t), make([]byte, 10)
+	server := must(net.ListenPacket("udp4", "127.0.0.2:0"))
+	defer server.Close()
+	listed := server.LocalAddr().String()
+	stranger := must(net.ListenPacket("udp4", strings.Replace(listed, "127.0.0.2", "127.0.0.213", 1)))
+	defer stranger.Close()
+	r.Publish(order.Service{App: "db", Addresses: []string{listed}, Senders: []string{"127.0.0.2"}})
+	user := hook("asks", `exec bash -c 'exec 3<>/dev/udp/${LODESTAR_SERVICE_DB/://}; echo ping >&3; test $(head -c4 <&3) = pong'`)
+	user.Spec.Discover, user.Env["LODESTAR_SERVICE_DB"] = []string{"db"}, listed
+	r.Start(user)
+	_, from, err := server.ReadFrom(buffer)
+	must(stranger.WriteTo([]byte("junk"), must(from, err)))
+	must(server.WriteTo([]byte("pong"), from))
+	if exit := r.awaitExit("asks"); exit.Problem != "" {
+		t.Errorf("got %+v", exit)
+	}
+}
+
 func TestAScheduledRunReachesAService(t *testing.T) {
 	r := newRig(t)
 	db := r.serveDB()

@@ -6,6 +6,7 @@
 //	DIR/aside/APP/      data and volumes that a stateful replica left, once another has moved in
 //	DIR/services/APP    an app's addresses, in LODESTAR_SERVICES
 //	DIR/spread/APP      there if those are of instances that stand in for each other
+//	DIR/senders/APP     every address of their machines
 //	DIR/logs/APP/       instance.log and hook.log
 //	DIR/tmp/ID          a process's TMPDIR
 //	DIR/users/UID       a link to the name of the app that runs as that user
