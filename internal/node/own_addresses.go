@@ -4,8 +4,8 @@ import (
 	"context"
 	"errors"
 	"net"
-	"os"
 	"slices"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -28,26 +28,42 @@ func ownAddresses() (addresses []string) {
 	return addresses
 }
 
+// addressLook paces the looks for the kernel's news of addresses. Unlike a listing, one allocates nothing.
+const addressLook = 2 * time.Second
+
 // followAddresses gives this machine's addresses now, and after each change until ctx ends.
 func followAddresses(ctx context.Context, give func([]string)) error {
-	fd, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_RAW|unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK, unix.NETLINK_ROUTE)
+	changes, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_RAW|unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK, unix.NETLINK_ROUTE)
 	if err != nil {
 		return err
 	}
-	changes := os.NewFile(uintptr(fd), "netlink")
-	if err := unix.Bind(fd, &unix.SockaddrNetlink{Family: unix.AF_NETLINK, Groups: unix.RTMGRP_IPV4_IFADDR | unix.RTMGRP_IPV6_IFADDR}); err != nil {
-		return errors.Join(err, changes.Close())
+	if err := unix.Bind(changes, &unix.SockaddrNetlink{Family: unix.AF_NETLINK, Groups: unix.RTMGRP_IPV4_IFADDR | unix.RTMGRP_IPV6_IFADDR}); err != nil {
+		return errors.Join(err, unix.Close(changes))
 	}
-	context.AfterFunc(ctx, func() { changes.Close() })
 	give(ownAddresses())
 	go func() {
-		for {
-			// What has changed is dropped unread, and ENOBUFS says only that much has.
-			if _, err := changes.Read(make([]byte, 1)); err != nil && !errors.Is(err, unix.ENOBUFS) {
+		defer unix.Close(changes)
+		for looks := time.Tick(addressLook); ; {
+			select {
+			case <-ctx.Done():
 				return
+			case <-looks:
 			}
-			give(ownAddresses())
+			if hadNews(changes) {
+				give(ownAddresses())
+			}
 		}
 	}()
 	return nil
+}
+
+// hadNews drops it unread. ENOBUFS says that there was more than the socket holds.
+func hadNews(socket int) (had bool) {
+	for {
+		var first [1]byte
+		if _, err := unix.Read(socket, first[:]); err != nil && !errors.Is(err, unix.ENOBUFS) {
+			return had
+		}
+		had = true
+	}
 }

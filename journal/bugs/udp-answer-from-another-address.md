@@ -12,7 +12,7 @@
 |---|---|
 | Keep to the first address that answers | A stranger who wins that race shuts the server out |
 | Close a flow to others once the listed address has answered | A flow's first answer, which is all of a DNS query's, stays open to anyone |
-| **Each agent says which addresses its machine has** | Built. It follows the kernel's news of changes, so an address that is added later is not shut out |
+| **Each agent says which addresses its machine has** | Built. It looks for the kernel's news of changes every two seconds, so an address that is added later is not shut out |
 
 The controller sends them with an app's list. The forwarder reads them only for a datagram that is not from the listed address. Their file names the instances that it is about, so one that an agent of 3.1 has left stale shuts nobody out.
 
