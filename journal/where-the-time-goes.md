@@ -141,3 +141,6 @@ The first late relay looks as before: all three of its sites waited for what it 
 The nine sites that did not stall were shown at 59 to 82 s. The last of them was the site of 200, whose machines started at 72, 76 and 81 s (half, 90%, last).
 
 A second cause of the stall [was found afterwards](link-repair.md#repeats-that-were-spread-over-minutes), in simulation.
+
+## The site of 200 again, with patches in parts
+**The questions for many machines.** How far is a delivery from the limit now that patches leave in parts? And do the last pieces still stall when the ground's computers lose datagrams? The smallest fleet that answers both has the brief's largest site, and five of one machine, behind two relays.
