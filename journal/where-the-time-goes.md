@@ -144,3 +144,27 @@ A second cause of the stall [was found afterwards](link-repair.md#repeats-that-w
 
 ## The site of 200 again, with patches in parts
 **The questions for many machines.** How far is a delivery from the limit now that patches leave in parts? And do the last pieces still stall when the ground's computers lose datagrams? The smallest fleet that answers both has the brief's largest site, and five of one machine, behind two relays.
+
+This is one run of f18028cd on 229 computers, with the method and the release of the first run above. The machines' SHA-256 ran at 1.05 to 1.6 GB/s. The last column is a fourth delivery, of one random file, while the ground's three computers lost 5% of the packets that they sent.
+
+| Seconds from the deploy: half, 90%, last (the limit) | Install, 303 MB | Upgrade, 64 MB | Edit, 97 bytes | With loss, 303 MB |
+|---|--:|--:|--:|--:|
+| Saved | 19.2 (0.1) | 7.4 (0.1) | 3.7 (0.1) | 4.8 (0.1) |
+| Patch made and checked | 26.0 | 12.7 | 3.9 | 8.3 |
+| Last piece at a site | 47, 47, 47 (24.3) | 14, 15, 15 (5.2) | 3.9 (0.1) | 32, 42, 42 (24.3) |
+| Release rebuilt | 47, 47, 47 (24.3) | 18, 19, 19 (5.2) | 4.0 (0.1) | 32, 42, 42 (24.3) |
+| Verified and started | 87, 121, 124 (25.5) | 45, 49, 52 (6.4) | 17, 20, 24 (1.3) | 47, 48, 49 (24.6) |
+| The five small sites shown, first to last | 54 to 60 | 32 to 34 | 14 to 21 | 34 to 44 |
+| **All shown** | **125** | **53** | **24** | **51** |
+| Times the limit | 4.9 | 8.3 | 19 | 2.1 |
+| Machines until 90% had started, %: computing, disk, withheld, idle | 29, 0, 5, 65 | 42, 0, 5, 53 | 56, 8, 4, 32 | 24, 1, 5, 70 |
+| MB that each machine received, and wrote | 547; 2,314 | 250; 1,774 | 2; 909 | 307; 309 |
+| The middle machine's seconds after its site had the release, and of those computing | 40, 22 | 27, 18 | 13, 9.5 | 4.7, 2.3 |
+
+The limit is counted as before, and making a patch is taken to overlap the link. The first run, on other computers, took 144, 72 and 23 s.
+
+- **The stall of minutes did not come.** Over the four deliveries, the ground's leader dropped 4,339 datagrams for a full buffer and one relay 4,520. With 5% lost as well, three sites had their last piece 8 s after the limit, of which saving took 4.8, and three others 17.5 s after it. A third of the relays' processors was then busy or withheld. That later half was not traced. The stalls had been of 34 to 163 s. This is two relays, where they had come at two or three of five.
+- **Parts work.** The install's last piece came 21 s after its patch was whole, though the link needs 24. From the save it took 28 s.
+- **Saving is the largest wait before the site:** 19, 7 and 4 s, with the client's eight cores 84 to 92% idle over the whole delivery.
+- **Six to eight tenths of the wait come after the site has the release,** and that is on one core to a machine, with 25,000 files. One large file was started 5 s after it.
+- **The last of the install were last together.** 59 machines started at 109 to 124 s, and the other 141 by 95. The two of them that were read received almost nothing for 25 s, and then 5 to 15 MB/s. That suggests one stuck machine above them in line, and was not traced.
