@@ -49,6 +49,7 @@ To learn the design, begin with [custody](custody-by-state.md), [scheduling](sch
 - [Sending ahead](sending-ahead.md)
 - [Sending builds ahead](sending-builds-ahead.md)
 - [Asking for contact time](asking-for-time.md)
+- [Why the latest pairs are last](the-latest-pairs.md)
 - [A relay in front of a site](site-relays.md)
 - [`storm` is no later than under 3.1](storm-is-no-later.md)
 - [Hedging on a full contact](hedging-ahead.md)
