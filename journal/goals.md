@@ -17,7 +17,7 @@ Each row has the last figure, and links to its method. A goal that is not here w
 | Each rule is drawn by the seeds, and judged by the fault run | Rule 2 has neither. Rules 3 and 6 have no rule of their own in the fault run | Not built yet |
 | No decision matches English | The ground still reads a note's words in three places, and so does part of the lab | Not built yet |
 | Each new feature has its draws, and its rule in the fault run | Known layers have no draws. The logbook's budget, the new patch formats and wide rollouts have no rule of their own there | Not built yet |
-| A delivery within twice the hardware's limit | [Seven to ten times](where-the-time-goes.md#what-stands-in-the-way-of-twice-the-limit) on many machines, before patches left in parts | Saving overlaps nothing, and a machine lays files out only once it has them all |
+| A delivery within twice the hardware's limit | [4.9 times for an install, 8.3 for an upgrade and 19 for an edit](where-the-time-goes.md#the-site-of-200-again-with-patches-in-parts), on 205 machines of one core; 2.1 for one large file | Saving overlaps nothing, and a machine lays files out only once it has them all |
 | Installs and upgrades at 0.35 and 0.45 of 3.1's time, with no more bytes | [0.42 and 0.64](real-sizes-timed.md). Spark's install sends 4.8% more, and a small edit takes 1.2 times as long | The work of saving, making and applying, and a machine's copy of the whole tree |
 | Every fresh seed passes, or has a traced cause | [A few in a thousand fail](checks-of-4.0.md), mostly for a case that the checker lacks | |
 | The same peak memory for 1 GB and 8 GB | [17 to 67% more](very-large-releases.md) | |

@@ -70,6 +70,18 @@ One fresh draw of `day-small`, seed 84517, was played with `lab run --speed 600`
 
 9098c70 was stopped after 225 s, when it had delivered 417, 458 and 436 of the pairs; its medians count the rest as never. The last two runs of 04c390cd had delivered all when they were stopped after 330 s. The host withheld the processors for 42, 10 and 175 s in the older programs' turns, and for 136, 23 and 43 s in the newer's.
 
-**4.0 is later than 3.1 here,** by 2 to 4 minutes in the median on the same cores, which is 0.2 to 0.4 real seconds a pair. Its neighbour was a busier program, too. The means differ by less than one program's own runs.
+**4.0 is later than 3.1 here,** by 2 to 4 minutes in the median on the same cores, which is 0.2 to 0.4 real seconds a pair. The means differ by less than one program's own runs. But the set-up was at fault: 4.0 shared its disk and memory with a second run that was busy at the very same moments, and 3.1 did not. So each was then played alone, at the same speed, once, on six cores of a busy computer:
+
+| | 3.1 | 3aec1ab2 |
+|---|--:|--:|
+| One deploy of 200 kB on open links, real ms, medians of 16: saved | 68 | 55 |
+| From then to its hook | 139 | 132 |
+| From the hook to the first start, and on to the last | 61, 92 | 61, 91 |
+| In all | 363 | 333 |
+| 24 deploys wait for one contact: mean fleet seconds from its opening until an app runs | 748 | 751 |
+| The same draw's first nine hours: the median of 28 pairs, in minutes | 5.2 | 4.7 |
+| Processor seconds in four of those hours | 47 | 44 |
+
+No stage is slower alone. A whole day of each alone, on a quiet machine, was not played.
 
 **One of the six runs of 04c390cd broke a promise:** at 56,330 s, none of `nav-6`'s two replicas on earth-01 ran a good release. That app had a broken release and four good ones under way, and that turn's host withheld 136 s. The record was not kept, so the cause is unknown.
