@@ -16,7 +16,7 @@ def grumbler(f):
     r = random.Random(f'{f.seed} grumbler')
 
     def deploy(name, script, id, *flags):
-        files = app(f, name, script, f.clusters, replicas='all', logs={'keep': '^error'}, secrets={'KEY': {'file': 'grumbler.key'}}, rollout={'minHealthy': '20s'})
+        files = app(f, name, script, f.clusters, replicas='all', logs={'keep': '^error'}, secrets={'KEY': {'file': 'grumbler.key'}}, rollout={'minHealthy': '20s'} | ({'probation': '2m'} if r.random() < .3 else {}))
         at = write(f.work / 'grumbled', files | {'grumbler.key': f.secret})
         return json.loads(f.must('deploy', '-f', at / f'{name}.yaml', '--request-id', id, *flags, '-o', 'json').stdout)['generation']
     deploy(APPS[1], RANT, APPS[1])
