@@ -8,7 +8,7 @@ Each row has the last figure, and links to its method. A goal that is not here w
 
 | Goal | Result | What holds it |
 |---|---|---|
-| No known issue runs the wrong thing or breaks order | [Some remain](../README.md#known-issues) | See [the scheduled run](bugs/scheduled-run-outlives-its-shim.md), [the deploy that was never sent](one-way-back.md), and [the refuted limits](impossible-rows.md). The full read just before each start was not tried |
+| No known issue runs the wrong thing or breaks order | None runs the wrong thing. [Two break order](../README.md#known-issues) | See [the deploy that was never sent](one-way-back.md), and the ticket's row. [The scheduled run](bugs/scheduled-run-outlives-its-shim.md), [the damage](bugs/start-trusts-an-old-check.md) and [the slow start](bugs/slow-start-is-overtaken.md) are fixed, each down to a limit. [Three computers](bugs/one-computer-counted-as-two-keepers.md) is one by proof |
 | Fewer lines of rules in `ground/ledger` and `cluster` | Without tests, 13,844 became 14,315, and 28,904 became 30,614 | What serves 3.1 beside the new rules stays for one release. [Stamps](stamps.md) and [repeats](a-change-is-fixed.md) each took more lines than they replaced |
 | Every key can be replaced, and traffic keys change daily | [Not the root, and none by the calendar](rekeying.md#what-differs-from-the-plan-and-what-that-gives-up) | The root also signs passes and endorsements, and derives the API's authority. A daily key would give a thief no less |
 | A derived key is good only for a wiped node's upgrade | It is good for everything until it is revoked, and then for nothing | The ground would have to believe reports under a stolen key |

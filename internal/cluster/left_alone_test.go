@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"lodestar/internal/platform/knownbug"
 	"lodestar/internal/protocol/message"
 )
 
@@ -49,4 +50,28 @@ func TestALoneControllerStartsNothingOlderThanTheGroundHasSeen(t *testing.T) {
 	s.Run(time.Minute)
 	s.deploy(intent(2, "b"))
 	s.await("generation 2", func() bool { return len(s.instancesOf("b")) > 0 })
+}
+
+func TestKnownBugALoneControllerAsksTheGroundThoughALeaderChangedTheHolds(t *testing.T) {
+	t.Parallel()
+	asks := func(changesHolds bool) bool {
+		s := installed(t, 4)
+		s.powerCut()
+		for _, m := range []*member{s.controllers[0].member, s.controllers[1].member, s.machines[0].member, s.machines[1].member} {
+			m.Start()
+		}
+		s.Run(time.Hour)
+		equal(t, "the refusal", s.overrideAt(0), nil)
+		s.Run(time.Hour)
+		if changesHolds {
+			s.holdAll("docking")
+		}
+		doubt := s.leader().keeper.Site().Doubt
+		s.leader().PowerOff()
+		s.epochRequest = message.EpochRequest{}
+		s.Run(24 * time.Hour)
+		return s.epochRequest.Nonce == doubt.Nonce
+	}
+	equal(t, "whether it asks with no change", asks(false), true)
+	knownbug.ShowsIf(t, !asks(true), "the ground is not asked for a day")
 }

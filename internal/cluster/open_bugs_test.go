@@ -7,9 +7,10 @@ import (
 	"lodestar/internal/platform/knownbug"
 )
 
+// With fewer machines no node could know: the controllers and this machine, whose disk may be old, would be a write quorum.
 func TestKnownBugAMachineThatRestartsWithNoControllerInReachStartsItsApps(t *testing.T) {
 	t.Parallel()
-	s := installed(t, 3)
+	s := installed(t, 4)
 	for _, c := range s.controllers {
 		c.Partition()
 	}
