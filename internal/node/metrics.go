@@ -44,8 +44,9 @@ type reading struct {
 	Health
 	// heard is whether any neighbour has been heard since the start.
 	heard bool
-	// answered is whether one has shown that it hears this process.
-	answered bool
+	// answered is whether one has shown that it hears this process. That may take a look at every
+	// site, too much for each health check, so it is found only if forTrial is set.
+	answered, forTrial bool
 	// backlog keeps a node from being ready, but is no fault of its program,
 	// which is sound if there is no other problem.
 	backlog string
@@ -85,14 +86,15 @@ func (p *process) serveMetrics() error {
 const readingPatience = 5 * time.Second
 
 // read gives the node's health, without its metrics.
-func (p *process) read() reading { return p.measure(false) }
+func (p *process) read() reading { return p.measure(reading{healthOnly: true}) }
 
-func (p *process) measure(sampled bool) reading {
+// measure fills in a reading that says only what is wanted.
+func (p *process) measure(wanted reading) reading {
 	ctx, cancel := context.WithTimeout(context.Background(), readingPatience)
 	defer cancel()
 	asked := time.Now()
 	r, err := loop.Ask(ctx, p.loop, func(done func(reading, error)) {
-		r := reading{healthOnly: !sampled}
+		r := wanted
 		r.gauge("loop_delay_seconds", "How long this reading waited for the node's loop.", time.Since(asked).Seconds())
 		use := p.loop.Use()
 		r.add(prometheus.CounterValue, "loop_busy_seconds_total", "How long the node's loop has worked.", use.Busy.Seconds())
@@ -118,7 +120,7 @@ type collector struct{ process *process }
 func (collector) Describe(chan<- *prometheus.Desc) {}
 
 func (c collector) Collect(to chan<- prometheus.Metric) {
-	r := c.process.measure(true)
+	r := c.process.measure(reading{})
 	if r.fleetProbe != nil {
 		ctx, cancel := context.WithTimeout(context.Background(), readingPatience)
 		defer cancel()
@@ -186,7 +188,7 @@ func (r *reading) addAgent(a *agent.Agent) {
 func (r *reading) addLinks(node *custody.Node, links link.Links, self contact.Node, uptime time.Duration) {
 	charter, now := node.Charter(), links.Now()
 	r.gauge("charter_version", "The version of the fleet's members and plan known here.", float64(max(charter.Version, charter.PlanVersion)))
-	r.answered = upgrade.Answered(links, charter.Members)
+	r.answered = r.forTrial && upgrade.Answered(links, charter.Members)
 	if r.healthOnly {
 		r.heard = slices.ContainsFunc(charter.Members, func(member message.Member) bool { return !links.Heard(member.Node).IsZero() })
 		return

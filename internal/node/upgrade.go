@@ -22,7 +22,7 @@ func (p *process) allowUpgrades(ctx context.Context, depot *ondisk.Depot) {
 		Stop:    p.fail,
 	}
 	if p.ring != nil {
-		p.upgrader.Level, p.upgrader.Answered = p.ring.Level, func() bool { return p.read().answered }
+		p.upgrader.Level, p.upgrader.Answered = p.ring.Level, func() bool { return p.measure(reading{healthOnly: true, forTrial: true}).answered }
 		p.upgrader.CheckSigned = p.checkProgram
 	} else {
 		p.upgrader.Level = p.keptLevel

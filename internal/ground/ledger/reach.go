@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"maps"
 	"slices"
 	"strings"
 
@@ -24,11 +25,14 @@ func reachOf(caller api.Caller, app string) (patterns []string) {
 
 // PairsBehind lists, in order of cluster, an app's pairs whose newest generation is below one. It also counts them all.
 func (l *Ledger) PairsBehind(app string, generation uint64) (behind []*Pair, all int) {
-	for pair := range l.pairsOf(l.apps[app]) {
-		if pair.Steps[len(pair.Steps)-1].Generation < generation {
-			behind = append(behind, pair)
+	clusters := slices.Collect(maps.Keys(l.apps[app].clusters))
+	behind = make([]*Pair, len(clusters))
+	each(l, len(clusters), func(i int) {
+		if pair := l.sites[clusters[i]].pairs[app]; pair.Steps[len(pair.Steps)-1].Generation < generation {
+			behind[i] = pair
 		}
-	}
+	})
+	behind = slices.DeleteFunc(behind, func(pair *Pair) bool { return pair == nil })
 	slices.SortFunc(behind, func(a, b *Pair) int { return strings.Compare(a.Cluster, b.Cluster) })
-	return behind, len(l.apps[app].clusters)
+	return behind, len(clusters)
 }

@@ -19,6 +19,8 @@ const (
 	// statesPerMessage and pullWindow bound a message, and the work that it causes.
 	statesPerMessage = 1000
 	pullWindow       = 64
+	// Up to fewStreams are put in order for each pull. An empty replica of a wide fleet would sort 100,000 for every 64 pages.
+	fewStreams = 4 * pullWindow
 	// pullAgainAfter is how long a shelf waits whose disk was behind.
 	pullAgainAfter = time.Minute
 )
@@ -28,6 +30,8 @@ type sibling struct {
 	up, asked bool
 	// has is what it last said that it holds, and more the part of that which this shelf may lack.
 	has, more map[logbook.Stream]span.Set
+	// next are some of more's streams, in the order in which they are to be pulled.
+	next []logbook.Stream
 	// loose are its own events, until this shelf has a page with them.
 	loose []logbook.Event
 }
@@ -199,7 +203,14 @@ func (s *Shelf) pull(peer lan.Peer) {
 		return
 	}
 	var ids []logbook.ID
-	for _, stream := range inOrder(other.more) {
+	if len(other.more) <= fewStreams {
+		other.next = nil
+	}
+	for ; len(other.more) > 0; other.next = other.next[1:] {
+		if len(other.next) == 0 {
+			other.next = inOrder(other.more)
+		}
+		stream := other.next[0]
 		lacking := other.more[stream].Minus(s.State(stream).Had)
 		asked := lacking.First(pullWindow - len(ids))
 		for number := range asked.All {
