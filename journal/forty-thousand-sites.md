@@ -1,6 +1,6 @@
 # Forty thousand sites, and a million rows
 
-[Twenty thousand sites](twenty-thousand-sites.md) held on one ground, with the leader's loop as the wall. Now 40,000 sites of 25 apps hold too, and no leader changes without cause. Most of the goals are still missed.
+[Twenty thousand sites](twenty-thousand-sites.md) held on one ground, with the leader's loop as the wall. Now 40,000 sites of 25 apps hold too, and no leader changes without cause. Most of the goals were still missed; [the second run](forty-thousand-sites-again.md) has later figures.
 
 ## The question for more computers
 

@@ -4,7 +4,7 @@ Each row has the last figure, and links to its method. A goal that is not here w
 
 ## 4.0
 
-**Not begun:** the plan stored by link. **Left out whole,** as the order of work allowed: a site of three that starts with one dead, and updating the machines themselves.
+**Left out whole,** as the order of work allowed: a site of three that starts with one dead, and updating the machines themselves.
 
 | Goal | Result | What holds it |
 |---|---|---|
@@ -33,7 +33,13 @@ Each row has the last figure, and links to its method. A goal that is not here w
 | Mean lateness with all three changes: 0.3, 0.55, 0.38 and 0.45 | [0.32, 0.48, 0.48 and 0.59](../docs/figures.md#with-builds-sent-ahead-and-time-granted) on `day-small`, `ack-loss`, `storm` and `rush`; seeds 83001 to 83040, at f332622d. With none, `storm` is 1.07 on those, and [1.01 on 192 others](storm-is-no-later.md), where 1.05 is allowed | The misses with all three are not traced. `eclipse` and `deep-ops` were not played |
 | Urgent p99 with them: a tenth, or 0.6 on `rush` | 0.05 on `day-small` and `storm`; 0.38 on `ack-loss`; 0.82 on `rush` | |
 | Lateness with grants, 0.6 on `rush` | [0.89](asking-for-time.md#what-it-gains) | Mostly relays' lost disks, by the windows that were read |
-| 40,000 sites of 25 apps | [They hold](forty-thousand-sites.md#where-it-stands), with every row right. A release to all is saved in 8 s and shown in 62, where the aims are 4 and 45. A restart takes 39 s, and a replica up to 18.6 GB. Urgent work meets its aims in most samples, and waited 40 s at worst | The leader's one loop, and a replica that leads before it has read every site |
+| 40,000 sites of 25 apps: a release to all saved in 4 s | [6.5 s, and 14.3 at worst](forty-thousand-sites-again.md#where-it-stands); 2.4 to 5.3 on the leader. It is shown within the 45 s | One wide decision, and the lab's own client |
+| An urgent rollback there in 0.5 s, and in 4 s as the leader is killed | 0.2 s, and 1.4 at worst; 4.1 s, and 6.9 | The same |
+| An urgent deploy there shown in 5 s, at 300 submissions a second | 11 and 45 s, of which the ground took under 0.2 to save each | The lab waited up to 10 s for a core, and the board reads a wide change first |
+| A restart there in 20 s, and a replica in 16 GB | 20 s, and 22 at worst; 15.8 GB, and 16.8 while every row is read | Loading a million pairs; the collector's allowance |
+| Half an hour there at five times the mean rate | Not run | Time |
+| Fleets of 40 and 2,000 sites are no slower | Five of six figures are no slower. At 2,000 sites a release is shown up to 5% later | Not traced; the computer was busy |
+| The plan stored by link | [Not built.](forty-thousand-sites-again.md#the-plan-by-link) One new contact takes 8 to 10 s at 40,000 sites | The plan is one value |
 
 ## 3.0
 
