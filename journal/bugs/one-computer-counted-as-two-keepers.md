@@ -32,3 +32,5 @@ The manual said that `site restored` prevents this for a site that is put back w
 | Two of three computers, with one machine or two | **Yes** | No |
 
 The command now empties the keeper of a controller's own machine, and takes an agent's `node.yaml`. So a site that is told of one image, and loses another disk meanwhile, may now wait for the ground, and the lab's checker expects that. `TestRestoredMakesAMachinesKeeperForgetToo` and `TestNothingOlderStartsOnImagesOfWhichEachNodeWasTold` show it.
+
+A fault run of `owned`, `small`, `disks` and `rewinds` followed, with the fresh seed 445145: 2,655 operations and 541 faults. 77 promises held, and **P5 broke once.** After a told image, a generation began with its hook unknown, and the next displaced it before any start. A rollback then went to its release. The rule excuses a displaced rollout only if it saw that one's hook run, so the gap may be the rule's. That was not settled, and the run was not repeated.

@@ -17,7 +17,7 @@
 | A seccomp filter that makes `setsid` and `setpgid` wait until the shim has tied the group | Built, in fce03e53, and taken out. It is exact, but it breaks sound jobs |
 | **A guard: a second process, which kills by the run's marks once the shim has gone** | Built. It needs no root, and the job sees nothing of it |
 
-**Why the filter failed.** It passed five ways of beginning a group and killing the shim at once, and cost 60 µs for each such call. But a signal whose handler lacks `SA_RESTART` interrupts that wait, and no program tries `setpgid` again. I had noted that and guessed that it was rare. A tester's Python job with a handler for SIGCHLD, which put each child in a group, failed in 7 to 34 of 300 calls. `SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV` covers only the time after the listener has taken the call. The filter also needed a second processor and no collection during Go's `vfork`.
+**Why the filter failed.** It passed five ways of beginning a group and killing the shim at once, and cost 60 µs for each such call. But a signal whose handler lacks `SA_RESTART` interrupts that wait, and no program tries `setpgid` again. I had noted that and guessed that it was rare. A tester's Python job with a handler for SIGCHLD, which put each child in a group, failed in 7 to 34 of 300 calls, and in none of 900 once the filter had gone. `SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV` covers only the time after the listener has taken the call. The filter also needed a second processor and no collection during Go's `vfork`.
 
 **The guard** waits on the shim's pidfd, and does nothing if the shim left an outcome. Otherwise it finds processes as an agent does, by their limit on file locks or their environment. Its name has no `lodestar` in it, so `pkill` of that leaves it. It holds 2.5 MB private while a run lasts, and a search of 670 processes took under 0.08 processor seconds.
 
