@@ -75,7 +75,7 @@ With 4.0's features the manual had 72,000 words, and a glossary of 87 terms. Mos
 | A figure of an earlier release, or a stopped run | 2.0 against 3.0 | [Moved here](earlier-figures.md) |
 | A field that 3.0 skips | A floor's `Attended` | [Moved here](fields-of-level-3.md) |
 
-The promises and their limits lost nothing. The glossary kept the 35 words that more than one feature uses. A word of one feature is defined on its page, and the internal ones in the map of the code.
+The first cut lost a limit that a case from outside looked for: the Linux that an agent without root needs. So every sentence of the old pages with a number that its new page lacked was listed and read, and about 25 went back. The promises and their limits lost nothing. The glossary kept the 35 words that more than one feature uses. A word of one feature is defined on its page, and the internal ones in the map of the code.
 
 **The first fleet.** A fleet of ships needed the page on installing, with its relay and plan, and three more. The new page has bearers and tickets alone. Three orders were tried on loopback, once each, from the deploy until two sites had run it in waves:
 
