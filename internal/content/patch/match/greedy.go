@@ -2,6 +2,7 @@ package match
 
 import (
 	"encoding/binary"
+	"math"
 	"math/bits"
 	"sort"
 	"unsafe"
@@ -26,10 +27,13 @@ const (
 	steady = 8
 	// Another alignment takes over if it fits margin more of the next horizon bytes.
 	margin, horizon = 12, 96
+	// A hasty search of a slice thins out sooner, and passes over lone misfits, once it has looked so many times.
+	// A slice that needs fewer costs little time, and its few bytes could grow by a tenth.
+	hastyAfter = 64 << 10
 )
 
 // Greedy aligns data[targetAt:] with the source before it, ten times as fast as a Finder and less well.
-// It follows one alignment at a time, and knows one place for each key. hasty saves a third of the time, for 3% more bytes. pause is called now and then.
+// It follows one alignment at a time, and knows one place for each key. hasty saves time where much has changed, for 2% more bytes. pause is called now and then.
 func Greedy(data []byte, targetAt int, hints []Hint, hasty bool, pause func()) (segments []Segment) {
 	if targetAt < leastGreedy {
 		return nil
@@ -41,9 +45,9 @@ func Greedy(data []byte, targetAt int, hints []Hint, hasty bool, pause func()) (
 	offheap.Each(len(parts), func(i int) {
 		pause()
 		start := targetAt + i*sliceSize
-		f := follower{keyTable: table, data: data[:min(start+sliceSize, len(data))], floor: start, offset: -targetAt, sparser: 9}
+		f := follower{keyTable: table, data: data[:min(start+sliceSize, len(data))], floor: start, offset: -targetAt, patience: math.MaxInt}
 		if hasty {
-			f.sparser, f.tolerated = 5, 3
+			f.patience = hastyAfter
 		}
 		f.hints = hints[max(0, sort.Search(len(hints), func(h int) bool { return hints[h].At > start })-1):]
 		parts[i] = f.parse()
@@ -102,8 +106,8 @@ type follower struct {
 	data     []byte
 	hints    []Hint
 	segments []Segment
-	// The search thins out after each 1<<sparser misses, and none is made while the open segment's deficit is under tolerated.
-	sparser, tolerated int
+	// patience counts down the searches until it grows hasty.
+	patience int
 	// floor is where the last segment ended, or the slice begins.
 	floor int
 	// offset is that of the open segment, or else of the last long one.
@@ -132,11 +136,15 @@ func (f *follower) parse() []Segment {
 			}
 		}
 		// Long stretches of new bytes are searched ever more sparsely. An odd step still meets every residue of the stride.
-		step := 1
-		if !f.open {
-			step += 2 * min(misses>>(f.sparser&63), 15)
+		step, thinned, tolerated := 1, misses>>9, 0
+		if f.patience < 0 {
+			thinned, tolerated = misses>>5, 3
 		}
-		if !f.open || f.deficit >= f.tolerated {
+		if !f.open {
+			step += 2 * min(thinned, 15)
+		}
+		if !f.open || f.deficit >= tolerated {
+			f.patience--
 			if offset, found := f.better(at, step, settled); found {
 				f.switchTo(at, offset)
 				continue
