@@ -209,6 +209,7 @@ To learn the design, begin with [custody](custody-by-state.md), [scheduling](sch
 - [Real processes against the simulator](many-machines.md)
 - [The whole fleet on separate machines, again](whole-fleet.md)
 - [Real sizes, timed against release 3.1](real-sizes-timed.md)
+- [Less work at real sizes](less-work-at-real-sizes.md)
 - [Sending a patch in parts](patches-in-parts.md)
 - [`deep-ops` and `status-flood` on part of one machine](largest-on-one-machine.md)
 - [The independent check](independent-check.md)

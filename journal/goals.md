@@ -18,9 +18,10 @@ Each row has the last figure, and links to its method. A goal that is not here w
 | No decision matches English | The ground still reads a note's words in three places, and so does part of the lab | Not built yet |
 | Each new feature has its draws, and its rule in the fault run | Known layers have no draws. The logbook's budget, the new patch formats and wide rollouts have no rule of their own there | Not built yet |
 | A delivery within twice the hardware's limit | [4.9 times for an install, 8.3 for an upgrade and 19 for an edit](where-the-time-goes.md#the-site-of-200-again-with-patches-in-parts), on 205 machines of one core; 2.1 for one large file | Saving overlaps nothing, and a machine lays files out only once it has them all |
-| Installs and upgrades at 0.35 and 0.45 of 3.1's time, with no more bytes | [0.42 and 0.64](real-sizes-timed.md). Spark's install sends 4.8% more, and a small edit takes 1.2 times as long | The work of saving, making and applying, and a machine's copy of the whole tree |
+| Installs and upgrades at 0.35 and 0.45 of 3.1's time, with no more bytes | [0.42 and 0.64](real-sizes-timed.md), before a change that took them to [0.83 and 0.68 of that commit's](less-work-at-real-sizes.md). Spark's install sends 4.8% more, and PyTorch's upgrade 1.4% | Processor work with no one cause, and 12 GB of writes for an install of 1.2 |
+| A machine's work follows the change | [An edit of three files takes it 4.5 core-seconds](less-work-at-real-sizes.md#what-stands-in-the-way) for 1.2 GB | No inode is in two trees, and each tree is read whole before a start |
 | Every fresh seed passes, or has a traced cause | [A few in a thousand fail](checks-of-4.0.md), mostly for a case that the checker lacks | |
-| The same peak memory for 1 GB and 8 GB | [17 to 67% more](very-large-releases.md) | |
+| The same peak memory for 1 GB and 8 GB | [15 to 55% more](less-work-at-real-sizes.md#memory) | The manifest and the store's index are in memory, and a short run fills fewer buffers |
 | A real release of 4 GB under kills | [2.2 GB](testers.md), and no decoding machine was killed | The disk of one computer. Nothing is lent at the quickest effort |
 | A flat cost for each machine of a rollout, to 5,000 | [1.1, 1.6 and 3.6 ms](wide-rollouts.md) at 200, 1,600 and 5,000 | A whole step each minute, and each report |
 | 3 kB of status a day for a machine, on the real clock | [2.9 kB at a site of 20](status-budget.md), on a clock 60 times as fast. Smaller sites miss | A site costs about 45 kB whatever its size |

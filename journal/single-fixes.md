@@ -4,6 +4,7 @@ The changelog has one line for each family of fixes. These are the lines that th
 
 ## 4.0
 
+- A site with one controller took machines 1 and 2 for controllers too, and lent them nothing to decode.
 - The undo of a commit made its repeat required, for required code from before it, and the repeat then waited for a group that was undone. Such code needs only the deploy that was repeated. Test: `TestARequiredCommitBeginsThoughTheOneThatRepeatedItIsUndone`.
 - If a commit first ran by the undo of the next, only the app that failed reverted: its group named deploys, and the records had the rollbacks' numbers. A rollback now answers for the deploy that it returns to. The rule is the cluster's, so a site of 3.1 lacks it. Test: `TestACommitThatFirstRunsByAnUndoRevertsAsOne`.
 - The undo of a commit that had failed behind one on probation sent its apps to different commits, since each judged the earlier one by its own outcomes. All now return to it, unless one of its own deploys was at fault. Below level 4 the change has no repeats to undo, so the bug remains there. Tests: `TestUndoingAFailedCommitReturnsItsWholeGroupToTheOneOnProbation`, `TestUndoingACommitPassesOverOneThatFailedWhileItWasRepeated`.

@@ -81,6 +81,7 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [Slow disks elected nobody](slow-disks-elect-nobody.md)
 - [Small requests cost the ground much](small-requests-large-costs.md)
 - [A deploy uploaded to one replica three times](uploads-to-one-replica.md)
+- [A broken-off upload kept other deploys out](broken-uploads-kept-deploys-out.md)
 - [A watch was cut on a slow line](watch-cut-on-a-slow-line.md)
 - [Behind a balancer, `replicas` called a sound replica unreachable](balancer-makes-a-replica-unreachable.md)
 - [A download failed with the replica that sent it](download-ends-with-its-replica.md)
