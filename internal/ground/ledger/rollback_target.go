@@ -207,6 +207,8 @@ func (l *Ledger) wayBack(pair *Pair, now int64, rules backRules) (way wayBack) {
 			if !step.Settled() || step.ran() {
 				way.unsure = append(way.unsure, step)
 			}
+			// A retreat that the cluster passed over, to keep what it had, has taken nothing back.
+			inEffect = inEffect && !passedOver(pair, step)
 		case step.ChangesSettings() && step.ran():
 			way.target, _ = l.asReturn(pair, step)
 			return way
