@@ -48,12 +48,11 @@ None was changed here. Each is in a part that was being rewritten, or needs a ne
 | 104 | Kubernetes does not say who wrote | `managedFields` | It names the program, and both may use `kubectl` |
 | 109 | A copy looks like a machine that has moved | Tie a machine to its hardware | A copy of a virtual machine can keep that, and each repair would wait for a person |
 | 112 | 2.0 deleted the hash | Audit every unknown token | It could not be named, and anyone could fill the audit log |
-| Glued base64 | `in sync` and a line break can be a whole line, or a word and a secret's first character | Hold back or star each line that ends in that character; do so for every line | The first shows which character it is. The second spoils the last line of every quiet app's log |
 | 126 | Nothing tells it from the app's own | Delete an empty file at a dropped entry's path | The app may have made it, and an empty file can be data |
 
 ## A second attempt at the rows that stay
 
-These were weighed by reading, and none was built then. The first two have been fixed since, and the third proved a limit: see [the run](bugs/scheduled-run-outlives-its-shim.md), [the damage](bugs/start-trusts-an-old-check.md) and [the computers](bugs/one-computer-counted-as-two-keepers.md).
+These were weighed by reading, and none was built then. The first two have been fixed since, and the third stays: see [the run](bugs/scheduled-run-outlives-its-shim.md), [the damage](bugs/start-trusts-an-old-check.md) and [the computers](bugs/one-computer-counted-as-two-keepers.md).
 
 | Row | Tried | Why not |
 |---|---|---|

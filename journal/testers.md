@@ -440,3 +440,25 @@ All ran as real processes on four cores of a busy computer, and every start chec
 - **Jars.** Fat jars of 30 MB, nested up to four deep, came back bit for bit from `patch make --swift`, and in format 3 from 3.1. Media reached sites of both levels, since they carry no patch.
 - **42 agents,** one or three at a time, kept to `maxUnavailable` through crashed instances, killed machines, a restarted agent, a hold and a change of leader.
 - **Not tried:** nested jars under LZMA, parts that a second builder checks, containers, and links with a delay.
+
+## Five late fixes, and two limits
+
+Each change was read, and then tried on real processes at c35d38ed, on three cores.
+
+| Found | Cause | Outcome |
+|---|---|---|
+| A UDP server's machine gained an address and answered from it, while its agent, the client's agent or all controllers were down. In two runs of the three cases, 1 of 120 datagrams was answered, against 239 of 239 at 04c390cd. With every node up, answers were lost for up to 2 s | Since 7c4fce28 an answer's address must be on a list, which passes through all three. Nothing tells the forwarder that its list is stale | Known issue. To revert would let any host answer again |
+| An upgrade during a scheduled run leaves its `run-guard` as a zombie, until the agent restarts | The program that waited for it was replaced | Left. It costs one process number for each such run |
+
+- **`site restored`.** Stateful replicas and a hook were deployed, the disks copied, a second generation deployed, and the copies put back with the link cut. The sites were one computer, one with a second machine, one with a standby, three computers with one machine or two, and three controllers with two machines. All of a site was put back, or one or two computers, once past a deploy that the third had missed. No older generation started, each replica kept its data, no hook ran twice, and each site took a third deploy. In four partial cases, 04c390cd waited for the ground exactly where this program did.
+- **UDP** was answered between network namespaces, from a second address, after restarts of agents and controllers, a rollout and a move, and between containers.
+- **28 urgent rollbacks** on three machines, of processes and containers, came 0.1 to 1.2 s after a release that crashed, lacked its command or was rolling out, or a killed agent or leader. Each was done in 1.1 to 1.5 s, with 1 s of `minHealthy`, or in 4.1 to 4.6 s with an agent frozen for 3 s. None met the 30 s wait for an older start.
+- **Scheduled runs,** as processes and containers, gave their exit codes, had their signal at the timeout, and left nothing running. They outlasted an upgrade from 3.1 and a return to it. A container also kept its timeout with no agent, was told apart when out of memory, and left a shared `/proc` alone.
+- **Not tried:** IPv6, an agent without root, a start that is really slow, and `site restored` with files waiting in an outbox or on a disk of 3.1.
+
+Two rows had moved to the limits, and went back. In both no node can know, but one could prevent it, at a price.
+
+| Row | The argument | Against it |
+|---|---|---|
+| Glued base64 | To hold back only the lines that end in the secret's first character would tell that character | The writer does so already. For a secret whose base64 begins with `Y`, `answer: Y` and a line break show as `answer: `, while `answer: X` shows whole. With `telling` at 1 the row's test shows no bug, and two others fail, since an innocent `in sync` loses its last letter |
+| Two of three computers | Every disk is as after a power cut | True. But a record that needs every keeper prevents it, waits for no round trip, and [was built](bugs/one-computer-counted-as-two-keepers.md#the-case-that-was-left). Deploys would then wait whenever a computer is down, as they already do in three cases of six. The move had also narrowed the assumption that two disks may be lost |

@@ -94,7 +94,7 @@ func restore(members []*member, images []world.Snapshot) {
 }
 
 // Every disk is as after a plain power cut, so whatever starts then starts here too.
-func TestLimitTwoOfThreeComputersMayBePutBackPastWhatTheThirdMissed(t *testing.T) {
+func TestKnownBugTwoOfThreeComputersMayBePutBackPastWhatTheThirdMissed(t *testing.T) {
 	t.Parallel()
 	s, _ := putBackPastADeploy(t, true)
 	plain, _ := putBackPastADeploy(t, false)

@@ -8,9 +8,11 @@ On three computers that rule would leave three keepers, which need all three for
 
 `TestTwoComputersMayBePutBackThoughEachIsAControllerAndAMachine` tries five shapes of site.
 
-## The case that was left is a limit
+## The case that was left
 
-Take computers A, B and C, and two histories. In the first, all three lose power at one moment. In the second, C dies at that moment, A and B are copied, a deploy runs, and both are put back. When the three return, every disk is the same in both: `TestLimitTwoOfThreeComputersMayBePutBackPastWhatTheThirdMissed` compares them key by key. A node's steps follow from its disk and its messages, so until the ground speaks, the site does the same in both. Any rule must therefore give up one of three things, however it counts keepers.
+It was listed as a limit by this argument, and is [a known issue again](../testers.md#five-late-fixes-and-two-limits).
+
+Take computers A, B and C, and two histories. In the first, all three lose power at one moment. In the second, C dies at that moment, A and B are copied, a deploy runs, and both are put back. When the three return, every disk is the same in both: `TestKnownBugTwoOfThreeComputersMayBePutBackPastWhatTheThirdMissed` compares them key by key. A node's steps follow from its disk and its messages, so until the ground speaks, the site does the same in both. Any rule must therefore give up one of three things, however it counts keepers.
 
 | Give up | Price |
 |---|---|

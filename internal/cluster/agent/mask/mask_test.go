@@ -194,7 +194,7 @@ func TestGluedBase64IsNotShownWhileItsNextLineIsAwaited(t *testing.T) {
 	}
 }
 
-func TestLimitTheFirstCharacterOfGluedBase64IsNeverShown(t *testing.T) {
+func TestKnownBugTheFirstCharacterOfGluedBase64IsNeverShown(t *testing.T) {
 	knownbug.Shows(t, func() error {
 		if shown := shownOfGlued(1); shown != "" {
 			return fmt.Errorf("the log shows %q", shown)
