@@ -328,3 +328,8 @@ The manual's promises were then listed again. [P800 to P806](promises.md#older-p
 | Reinstalls from 2.0, 3.0 and 3.1, after `released` has raised its fleet | Held. The seed says which package meets a whole site, part of one, and a relay, so one run has three of the nine cases |
 
 The budget is judged from outside: each sample has 49 random bits, so the count that the ground shows gives the least that can have crossed.
+
+## Two more rules that were wrong
+
+- **`known-layer-stays`, on seed 86486.** The layer was last in the eleventh release back. The ground searches twelve, but by default keeps ten, so the manual's "twelve" had been false. It now says ten. The profile keeps twelve, and the rule is unchanged.
+- **`right-release`, on seed 445145.** A site was put back and told. Generation 15 then began with its hook `unknown`, and 16 displaced it before any start. A rollback that named no release went to 15's, and ran its hook first. That is the deploy before the latest, which the ground named for the other site too. The rule allowed a displaced deploy only if it had seen its hook. It now also allows one that history calls `unknown` after a lost disk, under the same bound on how far back. Two plants lie just beyond that.

@@ -213,7 +213,7 @@ From the changelog and the manual.
 | P758 | A patch's first parts may leave while it is made, but no site builds a release from it before all has passed the check. A death in between costs only time | Rules `applied-was-checked`, `no-patch-is-rejected`, `files-whole`, `converges` in `parts` |
 | P702 | A machine is lent only what it may run, and nothing while it is drained | Rule `lender-may-see` |
 | P703 | It decodes at the lowest priority | Rule `decoder-yields` |
-| P704 | `deploy` pulls no layer that one of the app's last twelve releases has | Rule `known-layer-stays` |
+| P704 | `deploy` pulls no layer that one of the app's last twelve releases has, if retention keeps it | Rule `known-layer-stays` |
 | P705 | An image has the files of its layers, whichever were known or written as differences | Rule `image-is-whole` |
 | P790 | What a container has written in a volume with no host outlasts upgrades, reverts, rollbacks, power cuts and the loss of its controllers' disks | Rules `volume-is-kept`, `volume-is-served` |
 | P706 | An overloaded replica answers `unavailable` with `Retry-After`, and saves nothing that it turns away | Rules `overload-says-when`, `overload-tells-true` |

@@ -6,7 +6,7 @@ from clients import serial, settled
 from fleet import until, write
 
 OCI = 'application/vnd.oci.image.'
-KNOWN = 12  # the releases in which the ground looks for a layer
+KNOWN = 12  # the releases in which the ground looks for a layer, if its retention keeps as many
 
 
 def sha(data):
