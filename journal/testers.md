@@ -450,11 +450,11 @@ Each change was read, and then tried on real processes at c35d38ed, on three cor
 | A UDP server's machine gained an address and answered from it, while its agent, the client's agent or all controllers were down. In two runs of the three cases, 1 of 120 datagrams was answered, against 239 of 239 at 04c390cd. With every node up, answers were lost for up to 2 s | Since 7c4fce28 an answer's address must be on a list, which passes through all three. Nothing tells the forwarder that its list is stale | Known issue. To revert would let any host answer again |
 | An upgrade during a scheduled run leaves its `run-guard` as a zombie, until the agent restarts | The program that waited for it was replaced | Left. It costs one process number for each such run |
 
-- **`site restored`.** Stateful replicas and a hook were deployed, the disks copied, a second generation deployed, and the copies put back with the link cut. The sites were one computer, one with a second machine, one with a standby, three computers with one machine or two, and three controllers with two machines. All of a site was put back, or one or two computers, once past a deploy that the third had missed. No older generation started, each replica kept its data, no hook ran twice, and each site took a third deploy. In four partial cases, 04c390cd waited for the ground exactly where this program did.
+- **`site restored`.** Stateful replicas and a hook were deployed, the disks copied, a second generation deployed, and the copies put back with the link cut. The sites were one computer, one with a second machine, one with a standby, three computers with one machine or two, and three controllers with two machines. All of a site was put back, or one or two computers, once past a deploy that the third had missed. No older generation started, each replica kept its data, no hook ran twice, and each site took a third deploy. In four partial cases, 04c390cd waited for the ground exactly where this program did. In eight more runs, every node was told while files waited in outboxes: also on disks of 3.1, with apps running, and with a machine that returned late. Each file reached the ground, and no replica began on an empty directory.
 - **UDP** was answered between network namespaces, from a second address, after restarts of agents and controllers, a rollout and a move, and between containers.
 - **28 urgent rollbacks** on three machines, of processes and containers, came 0.1 to 1.2 s after a release that crashed, lacked its command or was rolling out, or a killed agent or leader. Each was done in 1.1 to 1.5 s, with 1 s of `minHealthy`, or in 4.1 to 4.6 s with an agent frozen for 3 s. None met the 30 s wait for an older start.
 - **Scheduled runs,** as processes and containers, gave their exit codes, had their signal at the timeout, and left nothing running. They outlasted an upgrade from 3.1 and a return to it. A container also kept its timeout with no agent, was told apart when out of memory, and left a shared `/proc` alone.
-- **Not tried:** IPv6, an agent without root, a start that is really slow, and `site restored` with files waiting in an outbox or on a disk of 3.1.
+- **Not tried:** IPv6, an agent without root, load, and a start that is really slow.
 
 Two rows had moved to the limits, and went back. In both no node can know, but one could prevent it, at a price.
 
