@@ -54,6 +54,8 @@ With the trunks down, and so the stand-in idle, a release to all was saved in 2.
 
 So one figure is up to 5% slower. Half an hour of steady load at 40,000 sites was not run, nor 40 hubs again.
 
+Of the 23 outside cases on scale and backlogs, 22 passed under a load of 60. The other found a status in two waves 2.4 times as slow as a plain one, where 2 is allowed. Run once more by itself, it gave 1.1, and so did a build from before this work.
+
 ## A replica that led too early
 
 A replica that has yet to read every site says that it is cold. It stands for election half a second after a warm one, and if only its log is whole, it wins and gives way after a second. In the run, the leader lost power 2 s before a restarted replica had read its last site, and the third was elected.
@@ -98,6 +100,8 @@ The run's own plan of 808,000 contacts is 12.5 MB, so no change to it is accepte
 The stand-in ran out of its 32 GB as the last apps were installed. With a limit, but without huge pages, it then installed five apps in four minutes, with the ground idle between them. A profile had 13% in the runtime's walk of one lock's waiters, which led to the lab's lock.
 
 The worker first signed only once 300 notices waited. A slice posts fewer than that, so it hardly ever ran.
+
+At 2,000 sites the last ones still run about 3 s after the first. Having the ground book a region within half a second of new work did not clearly change that: 5.0 to 7.3 s against 5.8 to 6.6, on busy cores. It was not kept.
 
 ## What stands in the way
 
