@@ -462,3 +462,45 @@ Two rows had moved to the limits, and went back. In both no node can know, but o
 |---|---|---|
 | Glued base64 | To hold back only the lines that end in the secret's first character would tell that character | The writer does so already. For a secret whose base64 begins with `Y`, `answer: Y` and a line break show as `answer: `, while `answer: X` shows whole. With `telling` at 1 the row's test shows no bug, and two others fail, since an innocent `in sync` loses its last letter |
 | Two of three computers | Every disk is as after a power cut | True. But a record that needs every keeper prevents it, waits for no round trip, and [was built](bugs/one-computer-counted-as-two-keepers.md#the-case-that-was-left). Deploys would then wait whenever a computer is down, as they already do in three cases of six. The move had also narrowed the assumption that two disks may be lost |
+
+## Four gigabytes, a wide ground, the manual, and the last features of 4.0
+
+All ran as real processes on three cores of a busy computer. Each script that showed a find was run again after its fix, and no longer showed it.
+
+| Found | Cause | Outcome |
+|---|---|---|
+| On Windows, `outbox get` wrote `Case` and `case` over each other, said that it had written both, and named the crate to discard | Names were told apart as Linux does | Fixed in 3aec1ab2 |
+| In a scheduled job, 7 to 34 of 300 calls of `setpgid` failed with `EINTR`, where none had | A fix had made such calls wait for the shim, and a signal ends that wait | [That fix was replaced](bugs/scheduled-run-outlives-its-shim.md), in e04e5116 |
+| A site of one controller lent nothing to machines 1 and 2 | The first three machines were taken for controllers | Fixed in 4afb9766 |
+| Of two requests for a logbook's detail in one outage, only the later was answered | Each replaced the last on its way | Fixed in 93617906 |
+| Past 128 clusters, each wave had its followers warn of a bad signature | The canary sent its success to clusters that lack its key | Fixed in 13f5c6a2 |
+| Under overload, `queue cancel` was turned away | It counted as routine | Fixed in 13f5c6a2 |
+
+### Real size
+
+Python, two versions of PyTorch and Spark, MKL, a language model, Traefik and Go made 3.93 GB in 54,503 files. The site had five computers, and its one controller had one core. Each start checked every file's hash, and their number. The program was 63cd0f2b.
+
+| | Patch | Killed on the way | Until it had checked itself |
+|---|--:|---|--:|
+| Install | 1.53 GB, in 33 parts | The builder as it sent its patch, the ground's leader, the site's controller | 140 s |
+| Upgrade of three packages, and of 120 MB of weights | 34 MB | The builder, for good; the ground's leader; two machines as they decoded; the controller | 86 s |
+
+Every byte was right, and 14 units were lent. The fleet took 27.5 GB at most. It took three runs to strike a machine that decodes. In the first, a link of 60 kB/s still got the `rough` effort, and every byte was right too. The second had the best effort, since its contact was hours away, and showed the bug in lending. It was stopped as it laid out the upgrade, when it had taken 31.7 GB of the 30 allowed.
+
+After the changes to saving and laying out, at c35d38ed, the same kills gave 125 s and 91 s, and every byte was right again. So it was with 1.1 GB. These are single runs beside other work, and compare no speeds.
+
+### What held
+
+- **A ground of 1,100 clusters,** three of them running, saved 616 generations in 70 s: deploys to all with and without waves, cancellations, rollbacks and narrow deploys. A replica, mostly the leader, was killed, frozen or slowed six times, and 196 submissions got `Retry-After`. Each answer was in history once, and no refused one was. No urgent one was turned away, and the slowest rollback took 5.6 s. The three replicas' status and four watches agreed with history, and status did again after a restart of all three. So it was with 959 generations at a5c7d6fe, and with 144 under `-race`, which found no race. There the slowest rollback took 57 s.
+- **A plan that repeats** kept to its paid contacts through merges, a moved contact, an added site and a restore, also with a relay and a site on 3.1.
+- **The logbook's budget.** A spike of three minutes came unasked. Detail came when it was asked for while the controllers were down, with the ground's leader killed meanwhile.
+- **Trees.** 382 starts of drawn trees, as processes and containers, each listed what it ran from. Apps wrote in their trees, disks filled, and nodes and the client were killed midway. About 1,000 files were damaged, many beneath the file system and then read back into the cache. No start saw a wrong byte, mode, link or name. Of those starts, 255 came after trees were laid out in fewer calls.
+- **Error lines** were counted exactly for an app, a container, a crash loop and both kinds of scheduled job, through killed agents and controllers, an upgrade and a changed secret. No secret showed: plain, in base64, of several lines, written in two halves, or at a cut. A pattern could not test a guess at one. A hook's lines are not kept.
+- **Large files** of zeros, short periods and sizes at the sections' edges gave 3.1's release on 1 to 16 threads. One that was overwritten, cut or lengthened as it was read was refused.
+- **Other fixes.** A canary that exited three times with no agent failed its probation, and opened no wave. A site that was put back from images, and told so, started nothing older and ran no hook twice. A scheduled process and container ended with their shims, and their neighbours did not. UDP answers kept coming from a machine's new address.
+- **The manual.** From the package, every command of the first fleet worked as written, also with two ships on the same address behind NAT. So did the upgrade from 3.1, in nine minutes, and four restores, from before and after the tickets and the upgrade. Five gaps were filled. The demo ran from the package, and without root from a clone's `go install`.
+- **Windows,** under Wine, gave Linux's release for a tar, a zip and a directory, and applied, fetched, backed up and made tickets.
+
+**Only time.** With the ground down, a second wave began at once after a first deploy, and 25 s after its canary in an upgrade that followed it closely. Under 3.1 it also took over 15 s. It was not traced.
+
+**Not tried:** systemd, macOS, git on Windows, the console, Kubernetes, power cuts, and the fixes to logins, sign-on and promoted images.
