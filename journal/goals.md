@@ -31,9 +31,11 @@ Each row has the last figure, and links to its method. A goal that is not here w
 | An urgent deploy within 5 s on slow disks | [4.4, 5.5 and 4.7 s](slow-disks.md) at worst | |
 | Real costs add 15% to `ack-loss` and `deep-ops` | [16% and 19%](lending.md) | One program's lanes are not lent |
 | Lateness with builds sent ahead, 0.7 | [0.80 to 0.85](sending-builds-ahead.md), with up to 1.6 times the bytes | |
-| Mean lateness with all three changes: 0.3, 0.55, 0.38 and 0.45 | [0.32, 0.48, 0.48 and 0.59](../docs/figures.md#with-builds-sent-ahead-and-time-granted) on `day-small`, `ack-loss`, `storm` and `rush`; seeds 83001 to 83040, at f332622d. With none, `storm` is 1.07 on those, and [1.01 on 192 others](storm-is-no-later.md), where 1.05 is allowed | The misses with all three are not traced. `eclipse` and `deep-ops` were not played |
-| Urgent p99 with them: a tenth, or 0.6 on `rush` | 0.05 on `day-small` and `storm`; 0.38 on `ack-loss`; 0.82 on `rush` | |
-| Lateness with grants, 0.6 on `rush` | [0.89](asking-for-time.md#what-it-gains) | Mostly relays' lost disks, by the windows that were read |
+| Mean lateness with all three changes: 0.3 on `day-small`, 0.38 on `storm` and 0.45 on `rush` | [0.36, 0.44 and 0.62](the-latest-pairs.md#the-table-on-fresh-draws). The other three shapes meet theirs | Lost disks and unheard sites. Half of `rush`'s late minutes are past [a floor that only a grant made](the-latest-pairs.md#how-much-of-it-any-schedule-would-have). Asking for twice as much gains nothing |
+| Urgent p99 with them: a tenth on `ack-loss` and `eclipse`, and 0.6 on `rush` | [0.26, 0.44 and 0.77](the-latest-pairs.md#the-table-on-fresh-draws). The other three meet theirs | Large releases that an urgent one builds on, a hotfix that passes earlier deploys, and lost disks. `eclipse` was not traced |
+| At most 1.5 times the link bytes with builds sent ahead | 1.59 on `day-small`; met on the other five | Unused builds, and [two kinds of patch for each](sending-builds-ahead.md#which-base) |
+| A day on real processes, against 3.1 and 9098c70 | [No sooner than 3.1](the-latest-pairs.md#on-real-processes), with no builds sent ahead or grants. One run of six broke a promise | The same bytes must travel. The broken promise was not traced |
+| Lateness with grants, 0.6 on `rush` | [0.89](asking-for-time.md#what-it-gains), on an earlier commit | [Lost disks, and floors that the grants make](the-latest-pairs.md) |
 | 40,000 sites of 25 apps: a release to all saved in 4 s | [6.5 s, and 14.3 at worst](forty-thousand-sites-again.md#where-it-stands); 2.4 to 5.3 on the leader. It is shown within the 45 s | One wide decision, and the lab's own client |
 | An urgent rollback there in 0.5 s, and in 4 s as the leader is killed | 0.2 s, and 1.4 at worst; 4.1 s, and 6.9 | The same |
 | An urgent deploy there shown in 5 s, at 300 submissions a second | 11 and 45 s, of which the ground took under 0.2 to save each | The lab waited up to 10 s for a core, and the board reads a wide change first |

@@ -58,6 +58,19 @@ Twice the contact time bought no wait, so the guess was wrong. `rush`'s urgent p
 ## What stands in the way
 No cause in the scheduler was found that was both general and certain, so none was changed. The next things to try are room for spare copies at a relay that holds a silent cluster's pieces, and less interleaving for pieces whose next hop is about to close.
 
+## The table on fresh draws
+These are ratios to 3.1 for [the figures](../docs/figures.md#lateness): seeds 84001 to 84040, and the first four for `deep-ops`, at 3aec1ab2. Aims are in brackets, and misses in bold. No promise broke.
+
+| | `day-small` | `ack-loss` | `storm` | `rush` | `eclipse` | `deep-ops` |
+|---|--:|--:|--:|--:|--:|--:|
+| Mean, ops and plan unchanged | 1.01 (1.03) | 0.87 (0.88) | 1.03 (1.03) | 1.01 (1.03) | 1.01 (1.05) | 0.82 (0.85) |
+| Mean, with all three | **0.36** (0.3) | 0.52 (0.55) | **0.44** (0.38) | **0.62** (0.45) | 0.28 (0.5) | 0.45 (0.5) |
+| Urgent p99, with all three | 0.03 (0.1) | **0.26** (0.1) | 0.04 (0.1) | **0.77** (0.6) | **0.44** (0.1) | 0.10 (0.4) |
+| Urgent mean: 3.1, and with all three, in minutes | 11.3, 1.8 | 19.2, 4.4 | 15.5, 4.9 | 29.5, 13.2 | 14.2, 3.7 | 12.2, 3.1 |
+| Link bytes, with all three | **1.59** (1.5) | 1.21 (1.5) | 1.36 (1.5) | 1.45 (1.5) | 1.84 (1.9) | 1.47 (1.5) |
+
+The aims for the mean were set without hotfixes, and that row was not played. Seeds 83001 to 83040 at f332622d had given means of 0.32, 0.48, 0.48 and 0.59 on the first four shapes, and urgent p99s of 0.05, 0.38, 0.05 and 0.82. Nominal costs were not played, so [what real costs add](lending.md) was not measured again.
+
 ## On real processes
 One fresh draw of `day-small`, seed 84517, was played with `lab run --speed 600` on a quiet machine of 32 EPYC cores, with no builds sent ahead, grants or hotfixes. A tenth of a real second counts as a minute. 3.1 and 9098c70 ran side by side on 16 cores each, and in turn with them two runs of 04c390cd, three times. There are 699 pairs, of which 28 are urgent.
 
