@@ -155,3 +155,4 @@ Many have Go tests. One rule is also wider than the manual: for the outfitter's 
 |---|---|
 | 300 from 73100001, on f032825f | One failed, 73100140, and also on 04c390cd: a required generation waited for an operator "although its controllers lost nothing". **The checker's.** The site had grown, and its first controller was split from the new ones two seconds later, so it was still the only keeper when it lost its disk. It reached the ground all along, which the checker's count of keepers denies to a controller that is split |
 | 900 from 73200001, on 7ecca71d | One failed, 73200332: an app was left with no good release. **The checker's.** A lone computer was put back to before the app's removal, started it, and repeated the removal. Two broken releases followed, and rightly had nothing to go back to |
+| 120 from 62500000 | 62500043: a rollback skipped the release that had run. **The product's, and [mended](single-fixes.md)** |

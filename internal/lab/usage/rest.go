@@ -197,17 +197,18 @@ func (p *placement) misrun(look Look, status message.AppStatus) string {
 	return ""
 }
 
-// inheritsHold reports whether a deploy follows one with onFailure: hold of which something has run, and no generation has succeeded since.
+// inheritsHold reports whether a deploy follows one with onFailure: hold, or a return to one, of which something has run, and no generation has succeeded since.
 func (p *placement) inheritsHold(in *intent) bool {
 	return in.Verb == Deploy && slices.ContainsFunc(p.intents, func(held *intent) bool {
 		ran := func(process *Process) bool {
-			return process.Generation == held.Generation && process.Version == held.Version
+			return process.Generation == held.Generation && process.Version == held.origin.Version
 		}
 		ends := func(later *intent) bool {
 			between := held.Generation <= later.Generation && later.Generation < in.Generation
-			return between && (later.Verb != Deploy || p.shownAs(later, message.Running) != Never)
+			return between && (later != held && later.Verb != Deploy || p.shownAs(later, message.Running) != Never)
 		}
-		return held.Generation < in.Generation && held.settings.HoldsOnFailure && slices.ContainsFunc(p.processes, ran) && !slices.ContainsFunc(p.intents, ends)
+		holds := held.origin != nil && held.origin.settings.HoldsOnFailure
+		return held.Generation < in.Generation && holds && slices.ContainsFunc(p.processes, ran) && !slices.ContainsFunc(p.intents, ends)
 	})
 }
 
