@@ -128,3 +128,17 @@ func TestAPatchThatWasNeverMissingIsNoNews(t *testing.T) {
 		t.Error("another region is to be booked again")
 	}
 }
+
+func TestPostingsAreSignedThoughACharterTookBackABatchThatWasAllReplaced(t *testing.T) {
+	t.Parallel()
+	net, n := withNoticesAtTheSigner(t, 1)
+	for key := range 10 {
+		n.Post(message.KindIntent, 10, strconv.Itoa(key), fmt.Append(nil, "new-", key))
+	}
+	// The outbox looks at them first, and leaves them for when the worker has done.
+	n.loop.After(0, func() { n.flood.Rechartered(false, nil) })
+	net.Run(time.Second)
+	if n.flood.Held(intentSlot("0")) == nil {
+		t.Error("nothing is signed")
+	}
+}

@@ -50,6 +50,9 @@ func (s *signer) start(batch []stamped) {
 
 // takeBack has the batch wait for its signatures again, for a caller that cannot wait for the worker.
 func (s *signer) takeBack() {
+	if s.isBusy() {
+		s.flood.outbox.alarm.Within(0) // for those that were left until the worker had done
+	}
 	for _, one := range s.batch {
 		if s.flood.outbox.posted[one.slot] == one.posting {
 			s.flood.queuePosting(one.posting, false)
