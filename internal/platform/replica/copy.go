@@ -39,6 +39,8 @@ type part struct {
 	Entries []entry `cbor:"4,keyasint,omitempty"`
 	Final   bool    `cbor:"5,keyasint,omitempty"`
 	Refused bool    `cbor:"6,keyasint,omitempty"`
+	// Number counts a copy's parts from 1, since the LAN drops one that is too large. Release 3.1 gives none.
+	Number uint64 `cbor:"7,keyasint,omitempty"`
 }
 
 // serving is a copy on its way out.
@@ -46,6 +48,7 @@ type serving struct {
 	id      uint64
 	keys    *dump // nil if the asker needs none
 	entries []entry
+	sent    uint64
 }
 
 func (g *Group) serve(p *peer, r request) {
@@ -64,6 +67,8 @@ func (g *Group) serve(p *peer, r request) {
 		g.send(p, message{Part: &part{ID: r.ID, Refused: true}})
 		return
 	}
+	s.sent++
+	out.Number = s.sent
 	if s.keys != nil && !s.keys.done() {
 		out.Items = s.keys.next()
 	} else {
@@ -111,6 +116,7 @@ type fetch struct {
 	slot     uint32
 	header   *header
 	entries  []entry
+	received uint64
 }
 
 func (g *Group) beginFetch(from *peer, l lineage) {
@@ -157,7 +163,12 @@ func (g *Group) receivePart(from *peer, in part) {
 	if in.Header != nil {
 		f.header = in.Header
 	}
-	if in.Refused || f.header == nil || !g.wanted(f) {
+	f.received++
+	missed := in.Number != 0 && in.Number != f.received
+	if missed {
+		g.log.Error("a part of a copy did not come", "peer", from.index, "part", f.received)
+	}
+	if missed || in.Refused || f.header == nil || !g.wanted(f) {
 		g.endFetch()
 		return
 	}
@@ -170,7 +181,7 @@ func (g *Group) receivePart(from *peer, in part) {
 	setItems(&b, f.slot, in.Items)
 	g.kv.Write(&b)
 	// Those that are asked for beyond the last are refused, by when the copy has ended.
-	for ahead := 1; in.Header != nil && in.Header.Whole && ahead < partsAhead; ahead++ {
+	for ahead := 1; in.Number == 1 && f.header.Whole && ahead < partsAhead; ahead++ {
 		g.send(from, message{Ask: &request{ID: f.id}})
 	}
 	g.sync(func() {
