@@ -95,6 +95,6 @@ One fresh draw of `day-small`, seed 84517, was played with `lab run --speed 600`
 | The same draw's first nine hours: the median of 28 pairs, in minutes | 5.2 | 4.7 |
 | Processor seconds in four of those hours | 47 | 44 |
 
-No stage is slower alone. A whole day of each alone, on a quiet machine, was not played.
+No stage is slower alone. A whole day of each alone, on a quiet machine, was not played. A seventh day, on a5c7d6fe with twelve cores of a busy computer, was played to keep the record of the broken promise, and broke none.
 
 **One of the six runs of 04c390cd broke a promise:** at 56,330 s, none of `nav-6`'s two replicas on earth-01 ran a good release. That app had a broken release and four good ones under way, and that turn's host withheld 136 s. The record was not kept, so the cause is unknown.

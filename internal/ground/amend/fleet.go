@@ -104,7 +104,9 @@ func (d *Draft) compareMember(sites rosters, member message.Member, input api.Ne
 		if member.Role != message.Ground {
 			sites.next.numbered[member.Node].Statements = nil
 		}
-		if keys.AwaitsTicket(member) {
+		if keys.AwaitsTicket(member) && facts.Restored {
+			d.warn("if %s joined after the backup, it returns by itself; otherwise make its ticket, with `lodestar ticket %[1]s --key KEY`", member.Name)
+		} else if keys.AwaitsTicket(member) {
 			d.warn("no node of %s can join until you make its ticket, with `lodestar ticket %[1]s --key KEY`", member.Name)
 		}
 		return nil

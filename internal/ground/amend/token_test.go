@@ -142,6 +142,17 @@ func TestAFileAddsASiteThatNobodyCanSpeakFor(t *testing.T) {
 	expect(t, "at a ground that may go back to 3.1", err, "cannot add its key")
 }
 
+func TestARestoredGroundAsksForNoTicketThatASiteMayHave(t *testing.T) {
+	for _, restored := range []bool{false, true} {
+		ground := start(ships(t))
+		ground.facts.Restored = restored
+		draft, err := ground.apply(file(ships(t, newSite...)))
+		if warnings := strings.Join(draft.Warnings, "\n"); err != nil || strings.Contains(warnings, "returns by itself") != restored {
+			t.Errorf("restored is %v, and it warns %q: %v", restored, warnings, err)
+		}
+	}
+}
+
 func TestOnlyTheRootAddsASite(t *testing.T) {
 	grown := directory(ships(t), ships(t, newSite...))
 	members := authority.Members(grown.Fleet)

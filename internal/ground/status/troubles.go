@@ -191,7 +191,9 @@ func (v View) lossAlerts(site *ledger.Site) (alerts []api.Alert) {
 		}
 		alert := alertOn(pair, api.GenerationLost)
 		alert.Since, alert.Message = v.now, fmt.Sprintf("the cluster has had generation %d, which the ground has lost; deploy what is wanted again, or remove the app", lost)
-		if pair.IsBelowFloor() && lost == pair.LostFloor {
+		if pair.App == spec.SelfApp { // whose removal would take the site back to its package
+			alert.Message = fmt.Sprintf("the site has had upgrade %d of Lodestar, which the ground has lost; deploy that program again", lost)
+		} else if pair.IsBelowFloor() && lost == pair.LostFloor {
 			alert.Message = api.Wait{Kind: api.WaitBelowFloor}.String()
 		} else if v.Ledger.Unkept(pair) {
 			alert.Kind, alert.Message = api.ReleaseGone, fmt.Sprintf("the cluster runs generation %d, whose release went while it was retired; deploy what is wanted again, or remove the app", reported.Generation)

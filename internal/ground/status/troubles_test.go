@@ -218,6 +218,18 @@ func TestEachGenerationThatTheGroundHasLostIsAlertedUntilItIsReplaced(t *testing
 	}
 }
 
+func TestALostUpgradeIsNotAdvisedToBeRemoved(t *testing.T) {
+	t.Parallel()
+	r, own := installed(t), serving(3, "")
+	own.App, own.Generation = spec.SelfApp, 2
+	r.Hear("a", message.Report{Apps: []message.AppStatus{own}})
+	alerts, _ := r.view(lt.Admin).Alerts()
+	at := slices.IndexFunc(alerts, func(a api.Alert) bool { return a.Kind == api.GenerationLost })
+	if at < 0 || strings.Contains(alerts[at].Message, "remove") {
+		t.Errorf("%+v", alerts)
+	}
+}
+
 func TestARolloutThatIsNotStuckExcusesOnlyTheOutageThatItNeeds(t *testing.T) {
 	t.Parallel()
 	for _, replicas := range []int{1, 3} {
