@@ -370,3 +370,5 @@ The changelog has one line for each family of fixes. These are the lines that th
 - On a disk that ignores letter case, `outbox get` wrote `case` over `Case` and reported both. Names are now fitted to macOS and Windows, and on any system a download replaces nothing.
 - A rollback that a cluster had passed over, for a `--to last-good` that kept the release, still counted as having taken that release back. The next rollback then skipped what had run (saved seed 62500043). While the cluster has reported neither, the first rollback still counts: the operator has said that the release is bad, and nothing says that it stayed.
 - After a restore, `generation-lost` advised removing the app `lodestar`, which takes a site back to its package (`TestALostUpgradeIsNotAdvisedToBeRemoved`), and `fleet apply` asked for a ticket for a site that had one (`TestARestoredGroundAsksForNoTicketThatASiteMayHave`).
+- With four parts of a replica's copy under way, one that the LAN dropped for its size left a gap, and the copy was installed. Parts are now numbered.
+- Notices that waited for the signing worker were left unsigned if a charter took back a batch that had all been replaced. Taking one back now sets the alarm.

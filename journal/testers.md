@@ -504,3 +504,22 @@ After the changes to saving and laying out, at c35d38ed, the same kills gave 125
 **Only time.** With the ground down, a second wave began at once after a first deploy, and 25 s after its canary in an upgrade that followed it closely. Under 3.1 it also took over 15 s. It was not traced.
 
 **Not tried:** systemd, macOS, git on Windows, the console, Kubernetes, power cuts, and the fixes to logins, sign-on and promoted images.
+
+## The speed work for forty thousand sites, read again
+
+One tester read the worker that signs notices, paced bookings, reports that pass others, cold replicas, the faster copy, and the freeing of unfinished uploads.
+
+| What went wrong | Why | Outcome |
+|---|---|---|
+| A replica installed a copy that lacked keys, and ran with it | The LAN drops a message over 16 MiB and keeps the session. With one part under way the copy stalled. With four, the later ones came | Fixed: parts are numbered, and 3.1 is asked for one at a time. It was shown only by dropping a part in a test, and no record that large was found. With one, the copy would begin again for ever, and log why |
+| Notices stayed unsigned until the next was posted, or a contact opened | A charter took back the worker's batch. If all of that had been replaced or withdrawn, nothing set the alarm | Fixed. It was shown in a test, and not on real processes |
+| An upload that paused for 2.1 or 4.5 s in each attempt failed after ten, with "no such upload is in progress" | While others keep asking for room, 2 s without a request counts as broken off | Open. It was shown on the depot's fixture, asking without rest. With nobody asking, those uploads were saved |
+
+### What held
+
+- **Signing.** 400 drawn runs posted, replaced, withdrew and hurried notices while a worker signed, with cutoffs, exports, new charters, signing again as for a new key, and changes of term. The site got each slot's last version, and never an older one after a newer.
+- **Races.** `lab ground` with 500 sites and three apps ran under `-race` through releases, waves, new plans, killed leaders, emptied replicas and outages. It found no race, and its 1,501 rows were right. That build had neither fix.
+- **Leaders.** A real ground of 3,000 clusters, none running, had one, two and then three replicas upgraded from 3.1. At each step all three were killed together, the leader was killed three times just after both others had restarted, and a disk was emptied. All answered under a leader within 4 s. Whether a survivor was still cold at the kill was not recorded.
+- **Uploads.** 122 releases that shared chunks were saved on the depot's fixture under `-race`, half of them after breaking off, while every replica was asked for room without rest. All stayed whole, and no upload that paused for 1.5 s or less failed.
+
+**Only read:** a site that is retired while its notice is signed, paced bookings, and reports that pass others. Status cannot go backward, since a report is checked for news again as it is applied. A region with only news is booked after every region with work, so it waits for as long as that line never empties.
