@@ -802,3 +802,4 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [The checker took a displaced release for the last good one](checker-takes-a-displaced-release-for-good.md)
 - [A new release broke the good one's model](releases-shared-inodes.md)
 - [An artifact that could not be what was meant ran as a success](artifact-is-not-what-was-meant.md)
+- [A cancellation drops a `--to last-good` that has yet to begin](cancellation-drops-a-waiting-last-good.md)

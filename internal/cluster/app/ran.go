@@ -60,7 +60,8 @@ func stillReplaced(r *Record, before []known.Ran) known.Replaced {
 // the generations that the intent undoes. The intent stays as it is if there is none.
 func resolveReturn(r *Record, intent message.Intent) message.Intent {
 	for _, ran := range history(r) {
-		if !intent.TakesBack(ran.Generation) && !intent.TakesBack(ran.Origin) {
+		left := ran.Generation < intent.GoodBelow && ran.Generation != r.Proven && ran.Generation != r.PriorProven
+		if !left && !intent.TakesBack(ran.Generation) && !intent.TakesBack(ran.Origin) {
 			intent.Release, intent.Spec, intent.Origin, intent.LastGood = ran.Version.Release, ran.Version.Spec, ran.Origin, false
 			break
 		}

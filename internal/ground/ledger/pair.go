@@ -83,6 +83,8 @@ type Step struct {
 	Barred bool `cbor:"472,keyasint,omitempty"`
 	// Undone lists the generations that the cluster must not return to, if LastGood leaves it to find what it ran before them.
 	Undone []uint64 `cbor:"800,keyasint,omitempty"`
+	// GoodBelow is as in message.Intent.
+	GoodBelow uint64 `cbor:"930,keyasint,omitempty"`
 	// Tentative is set if its release can run for long before it is good: on probation, or as a job that awaits its first run.
 	Tentative bool `cbor:"801,keyasint,omitempty"`
 	// Claimed has the set and the file of the claim that a pruning removal took the cluster from.
@@ -355,6 +357,7 @@ func intentOf(pair *Pair, step Step, origin Generation) message.Intent {
 	}
 	if len(step.Undone) > 0 {
 		intent.Cancels, intent.Undoes, intent.AlsoUndoes = true, step.Undone[0], step.Undone[1:]
+		intent.GoodBelow = step.GoodBelow
 	}
 	if pair.Purged < step.Generation {
 		intent.Purged = pair.Purged

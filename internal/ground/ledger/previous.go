@@ -48,6 +48,9 @@ func (l *Ledger) AwaitsUpgrade(pair *Pair, step Step) bool {
 // second time, and take the deploy for its own fallback. So it is sent a repeat only of what it has reported reverted.
 func takesRepeats(site level.Level) bool { return site >= level.Fourth }
 
+// readsGoodBelow is false where release 3.1 may run, which resumes no rollout when it chooses.
+func readsGoodBelow(site level.Level) bool { return site >= level.Fourth }
+
 // mayPartGroup reports whether undoing the change after a step could leave the apps of its group on different commits. With no
 // repeats, the change lacks the others, which its failure reverts. And release 3.1 reverts alone an app that an undoing has brought.
 func mayPartGroup(l *Ledger, pair *Pair, before Step) bool {

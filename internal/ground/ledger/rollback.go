@@ -196,6 +196,9 @@ func leaveToCluster(l *Ledger, pair *Pair, way wayBack, now int64) (Step, *api.E
 // clustersChoice is the step that lists what the cluster must not return to.
 func clustersChoice(l *Ledger, pair *Pair, way wayBack) Step {
 	step := Step{LastGood: true, Tentative: way.target.Tentative || slices.ContainsFunc(way.unsure, func(s Step) bool { return s.Tentative })}
+	if readsGoodBelow(l.fleet.Level(pair.Cluster)) {
+		step.GoodBelow = way.goodBelow
+	}
 	for _, undone := range slices.Concat(way.undone, stillUndone(l, pair)) {
 		if len(step.Undone) < undoneSearch && !slices.Contains(step.Undone, undone.Generation) {
 			step.Undone = append(step.Undone, undone.Generation)

@@ -91,6 +91,8 @@ type wayBack struct {
 	unsure []Step
 	// undone has the steps that it must not choose, newest first.
 	undone []Step
+	// goodBelow is the newest return to the last good release that the way passes, or 0.
+	goodBelow uint64
 }
 
 func (w wayBack) found() bool { return w.target.Generation != 0 }
@@ -224,6 +226,9 @@ func (l *Ledger) wayBack(pair *Pair, now int64, rules backRules) (way wayBack) {
 		}
 		if inEffect && step.retreats() {
 			retreats = append(retreats, step)
+			if step.LastGood && step.Action == api.Rollback && step.Hotfix == nil && len(step.Undone) == 0 {
+				way.goodBelow = max(way.goodBelow, step.Generation)
+			}
 		}
 	}
 	return way

@@ -71,6 +71,8 @@ type Intent struct {
 	// Cancels marks a LastGood that returns to what the cluster ran before the generations in Undoes and AlsoUndoes,
 	// good or not. Those do not count as good, even if they have succeeded first.
 	Cancels bool `cbor:"476,keyasint,omitempty"`
+	// GoodBelow is an earlier return to the last good release, which one that Cancels may supersede. Below it, only what is good will do.
+	GoodBelow uint64 `cbor:"930,keyasint,omitempty"`
 	// Held has the crew's holds on the app as this was posted, for a site that has forgotten them. The cluster stores them apart.
 	Held []Hold `cbor:"620,keyasint,omitempty"`
 	// WentBack is the Epoch of a receipt with WentBack that stood as this was posted. The intent may overtake that.
