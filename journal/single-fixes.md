@@ -372,3 +372,4 @@ The changelog has one line for each family of fixes. These are the lines that th
 - After a restore, `generation-lost` advised removing the app `lodestar`, which takes a site back to its package (`TestALostUpgradeIsNotAdvisedToBeRemoved`), and `fleet apply` asked for a ticket for a site that had one (`TestARestoredGroundAsksForNoTicketThatASiteMayHave`).
 - With four parts of a replica's copy under way, one that the LAN dropped for its size left a gap, and the copy was installed. Parts are now numbered.
 - Notices that waited for the signing worker were left unsigned if a charter took back a batch that had all been replaced. Taking one back now sets the alarm.
+- A site that missed a raise of its `keyVersion`, and then had its derived key revoked, was stranded if the only computer with a ticket was a standby. Its voters had granted themselves with the earlier version, so the ground passed over their plea and showed nothing to approve. A plea now also has a grant by each later version that the node holds (saved seed 73401084). A standby still hears of no key until it votes.

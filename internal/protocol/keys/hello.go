@@ -62,7 +62,7 @@ func (r *Ring) plea(known *directory, self message.Member, peer contact.Node) (s
 	}
 	roll := known.rollOf(self.Node)
 	if lacks {
-		return roll.Plea()
+		return append(roll.Plea(), r.grantsAhead(known, self)...)
 	}
 	for _, e := range roll.Entries {
 		if e.Origin == roll.Key {
@@ -70,6 +70,18 @@ func (r *Ring) plea(known *directory, self message.Member, peer contact.Node) (s
 		}
 	}
 	return statements
+}
+
+// grantsAhead grants the node's key with each later version of the derived key that it holds. The ground may have put one
+// in force, and would pass over a grant by the version that this node's charter names. No newer charter opens without a key.
+func (r *Ring) grantsAhead(known *directory, self message.Member) (grants []signing.Statement) {
+	if self.Keys.Ticketed || !r.Holds(self.Keys) {
+		return nil
+	}
+	for _, derived := range r.private.Signing[self.Keys.Version+1:] {
+		grants = append(grants, r.grantedBy(derived, known))
+	}
+	return grants
 }
 
 // Hear takes up a hello that seems to come from a peer. It reports whether that cost work to no purpose.

@@ -143,13 +143,16 @@ func (r *Ring) installed(known *directory) Secret {
 
 // enrol has a node that joined with no ticket grant its own key with the derived one.
 func (r *Ring) enrol(known *directory) *directory {
-	own, self := r.keeping.Own, known.members[r.private.Node]
-	first := r.own[0].public
+	first, self := r.own[0].public, known.members[r.private.Node]
 	if self.Keys.Ticketed || !r.Holds(self.Keys) || slices.ContainsFunc(known.rollOf(self.Node).Entries, func(e signing.Entry) bool { return e.Key == first }) {
 		return known
 	}
-	derived := Secret(r.private.Signing[self.Keys.Version])
-	return known.with([]signing.Statement{derived.grant(known.root, self.Node, own.Keys[0], signing.Grant{Kind: signing.Member, Name: own.Name, Badge: own.Badge})})
+	return known.with([]signing.Statement{r.grantedBy(r.private.Signing[self.Keys.Version], known)})
+}
+
+func (r *Ring) grantedBy(derived Secret, known *directory) signing.Statement {
+	own := r.keeping.Own
+	return derived.grant(known.root, r.private.Node, own.Keys[0], signing.Grant{Kind: signing.Member, Name: own.Name, Badge: own.Badge})
 }
 
 // succeed makes the node a new key if a rotation asks for one.
