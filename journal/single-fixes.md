@@ -4,6 +4,7 @@ The changelog has one line for each family of fixes. These are the lines that th
 
 ## 4.0
 
+- After the ground was restored or vouched for, a site's leader asked only once which of its crates the ground still had. If a relay lost that waybill, and no other crate was under way, the site kept its old crates, and sent none that the ground lacked, until its next crate or leader. It now asks again when the answer is overdue. Tests: `TestARestoredGroundIsAskedAgainUntilItAnswers`, saved seed 73401466.
 - A site with one controller took machines 1 and 2 for controllers too, and lent them nothing to decode.
 - The undo of a commit made its repeat required, for required code from before it, and the repeat then waited for a group that was undone. Such code needs only the deploy that was repeated. Test: `TestARequiredCommitBeginsThoughTheOneThatRepeatedItIsUndone`.
 - If a commit first ran by the undo of the next, only the app that failed reverted: its group named deploys, and the records had the rollbacks' numbers. A rollback now answers for the deploy that it returns to. The rule is the cluster's, so a site of 3.1 lacks it. Test: `TestACommitThatFirstRunsByAnUndoRevertsAsOne`.

@@ -23,6 +23,9 @@ type doubt struct {
 	crates map[digest.Short]bool
 	// dropped are those of the crates that the site no longer has.
 	dropped []message.Crate
+	// due is when the answer is overdue, and doublings how often it has been.
+	due       time.Duration
+	doublings int
 }
 
 // recheck asks about the crates here that count as home, and acts on the answer.
@@ -39,10 +42,14 @@ func (s *sender) recheck() {
 		}
 		if len(s.doubt.crates) > 0 { // no answer to an earlier leader may pass for this one's
 			s.round = max(s.round, s.receipt.Round, uint32(s.config.Link.Now().Unix())) + 1
-			s.doubt.round = s.round
+			s.doubt.round, s.doubt.due = s.round, s.loop.Elapsed()+s.config.Link.AnswerTime()
 		}
 	}
-	if len(s.doubt.crates) == 0 || s.receipt.Round < s.doubt.round {
+	if len(s.doubt.crates) == 0 {
+		return
+	}
+	if s.receipt.Round < s.doubt.round {
+		s.awaitAnswer()
 		return
 	}
 	for _, id := range s.receipt.Home {
@@ -51,6 +58,17 @@ func (s *sender) recheck() {
 	s.tellOfLosses()
 	// Another controller may tell of the old receipt again, so this is repeated until the crate is home.
 	s.home.forget(s.doubt.listed())
+}
+
+// awaitAnswer asks again once the answer is overdue. A relay may have lost either, and there may be no flight to be overdue too.
+func (s *sender) awaitAnswer() {
+	now := s.loop.Elapsed()
+	if now >= s.doubt.due {
+		s.round++
+		s.doubt.doublings = min(s.doubt.doublings+1, mostDoublings)
+		s.doubt.due = now + s.config.Link.AnswerTime()<<s.doubt.doublings
+	}
+	s.review.Within(s.doubt.due - now)
 }
 
 // tellOfLosses follows the answer.

@@ -25,6 +25,8 @@ type answeringGround struct {
 	bill    message.Waybill
 	has     []digest.Short
 	parts   int
+	// loses is how many waybills will never reach it, and bills counts all.
+	loses, bills int
 }
 
 func (g *answeringGround) Now() time.Time          { return g.process.Now() }
@@ -38,6 +40,10 @@ func (g *answeringGround) Handle(_ message.Kind, receive func(message.Notice, fu
 }
 
 func (g *answeringGround) Post(_ message.Kind, _ contact.Node, _ string, body []byte) {
+	if g.bills++; g.loses > 0 {
+		g.loses--
+		return
+	}
 	g.bill, _ = wire.Decode[message.Waybill](body)
 	g.process.After(time.Minute, g.answer)
 }
@@ -96,6 +102,21 @@ func TestACrateThatARestoredGroundLacksIsSentAgainAndNoOther(t *testing.T) {
 		if l.Run(24 * time.Hour); len(l.ground.has) != 2 || l.ground.parts != 3 || len(l.dock.Status()) != 0 {
 			t.Errorf("the ground has %d crates, after %d parts, and %v waits", len(l.ground.has), l.ground.parts, l.dock.Status())
 		}
+	}
+}
+
+func TestARestoredGroundIsAskedAgainUntilItAnswers(t *testing.T) {
+	t.Parallel()
+	l := newLoneDock()
+	l.pack("dumps", 1)
+	l.ground.has, l.ground.loses, l.epoch = nil, 2, 1000
+	l.dock.Lead(true)
+	if l.Run(24 * time.Hour); len(l.ground.has) != 1 {
+		t.Errorf("the ground has %d crates after two waybills were lost", len(l.ground.has))
+	}
+	bills := l.ground.bills
+	if l.Run(72 * time.Hour); l.ground.bills != bills {
+		t.Errorf("%d more waybills followed the answer", l.ground.bills-bills)
 	}
 }
 
