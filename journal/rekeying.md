@@ -90,6 +90,9 @@ With that share raised to every seed, 560 seeds had four failures.
 | 2154 | A cluster's only relay was replaced, and had no key until the ground's next contact. The cluster's request for an epoch missed a window, which is more than the checker allows | Not changed. A replaced relay is as good as down until it is heard from the ground, and the checker counts no relay's outage |
 | 2170 | It fails with no change of keys too | |
 
+Later, seed 73401336 joined the first of a site's two computers again, and a secret from before that never opened. A real standby has a ring, and hands its keys over as their session begins. A simulated one had none until it voted.
+The lab now lets the two rings meet, if the standby is in reach, and the seed is saved. Reading found what remains: only a voter calls `HandOn`, so a standby that returns after the ground's next key hands over nothing. That is a known issue.
+
 ## What differs from the plan, and what that gives up
 - **No key changes by the calendar.** A recorded hello opens with a member's key, so a daily key would have given a thief no less. Keys change by themselves on each revocation, rotation and new recipient. There is no forward secrecy, as before.
 - **The ground sees each key that it draws.** It is the other end of that traffic, and is given each secret in the clear anyway. Its disk has none.

@@ -127,6 +127,7 @@ func (l *locksmith) steal(site spec.Site, index int) {
 	stolen, fresh := *l.files[target], &keyFiles{l.files[target].private, keys.NewOwn(l.random, target.String())}
 	l.loot = append(l.loot, stolen)
 	revoke := func() {
+		l.meetStandby(site, target, fresh)
 		l.files[target] = fresh
 		r.restart(r.nodes[target], 0, restartTime)
 		l.change(site.Node, func(roll signing.Roll) (signing.KeyChange, error) { return roll.Revoke(stolen.listedIn(roll)) }, func(saved bool) {
@@ -144,6 +145,21 @@ func (l *locksmith) steal(site spec.Site, index int) {
 	mustStart(err)
 	fresh.private, fresh.own = ticket.Join(l.random, signing.Member, target.String())
 	l.state(site.Node, func(signing.Roll) (signing.Statement, error) { return ticket.Chain[0], nil }, func(bool) { revoke() })
+}
+
+// meetStandby has the second computer of a site of two hand its keys to a first that has joined again. A real standby has
+// a ring, and does so as their session begins. A simulated one has none until it votes, and no other member would.
+func (l *locksmith) meetStandby(site spec.Site, first scenario.Target, fresh *keyFiles) {
+	r, second := l.run, scenario.Target{Role: scenario.Controller, Site: site.Name, Index: 1}
+	if first.Role != scenario.Controller || r.controllers(site.Name) != 2 || l.files[second] != nil || !r.nodes[second].host.Reachable() {
+		return
+	}
+	standby := keys.OpenRing(r.authority.Private(site), r.nodes[first].custody.Charter(), keys.Keeping{
+		Own: keys.NewOwn(l.random, second.String()), Random: l.random, Save: func(keys.Own) error { return nil },
+	})
+	standby.Learn(l.files[first].own.Statements)
+	standby.Learn(fresh.own.Statements)
+	fresh.own.Statements = standby.Kept()
 }
 
 // approve looks at one site after another, for good, and grants the pending keys of its own nodes.
