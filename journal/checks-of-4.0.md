@@ -156,3 +156,13 @@ Many have Go tests. One rule is also wider than the manual: for the outfitter's 
 | 300 from 73100001, on f032825f | One failed, 73100140, and also on 04c390cd: a required generation waited for an operator "although its controllers lost nothing". **The checker's.** The site had grown, and its first controller was split from the new ones two seconds later, so it was still the only keeper when it lost its disk. It reached the ground all along, which the checker's count of keepers denies to a controller that is split |
 | 900 from 73200001, on 7ecca71d | One failed, 73200332: an app was left with no good release. **The checker's.** A lone computer was put back to before the app's removal, started it, and repeated the removal. Two broken releases followed, and rightly had nothing to go back to |
 | 120 from 62500000 | 62500043: a rollback skipped the release that had run. **The product's, and [mended](single-fixes.md)** |
+| 2,000 from 73400001, on a5c7d6fe | Eight failed, and each does on 04c390cd too. They follow |
+| 73400523 | A good release did not run. **The checker's, mended:** a cancellation had returned to a deploy with `onFailure: hold`, so the next failure was rightly left in place |
+| 73400718 | A generation was never delivered. **The lab's, and not mended:** the ground was restored and the crew overrode the site, so both may have lost a later generation. Status asks for a deploy, which the lab's operator does not make |
+| 73400921 | Code started on Files that newer ones had replaced. **The checker's, mended:** the newer ones were not for the code of a rollback that was still staged |
+| 73401084 | A site was never heard again. **The product's, [mended](single-fixes.md):** it had missed a raise of its `keyVersion`, and so could not be approved |
+| 73401336 | A secret's key was never handed over. **The lab's, mended:** a simulated standby had no keys. Reading that code gave one new known issue |
+| 73401466 | Old crates stayed at a site. **The product's, mended:** it asked a restored ground only once |
+| 73401479 | A removal below the floor never ended. **The product's, [mended](single-fixes.md)** |
+| 73401743 | A release started that was never good. **The product's, [mended](bugs/cancellation-drops-a-waiting-last-good.md)** |
+| 30 more that change keys | 73500139 failed: a stateful replica started without its data, and no loss was seen to be reported. **Not traced,** and a known issue |
