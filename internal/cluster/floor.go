@@ -17,7 +17,14 @@ import (
 
 // onlyRemoves reports whether a removal is under way, and no machine has anything newer. It may then end below the floor.
 func onlyRemoves(r *app.Record, slots []*place.Slot) bool {
-	return r.Phase == app.Removing && !slices.ContainsFunc(slots, func(s *place.Slot) bool { return s.Generation > r.Generation })
+	hasNewer := func(s *place.Slot) bool { return s.Generation > r.Generation && !atLaterPurge(r, s) }
+	return r.Phase == app.Removing && !slices.ContainsFunc(slots, hasNewer)
+}
+
+// atLaterPurge reports whether a machine has caught up with a purge that the record has yet to reach. It has
+// that number, and so ignores the record's orders, but it runs nothing.
+func atLaterPurge(r *app.Record, s *place.Slot) bool {
+	return r.Purged > r.Generation && s.Generation == r.Purged
 }
 
 // stopLeftovers carries out the stops that a settled generation still owes to machines that were out of

@@ -32,7 +32,7 @@ func (c *Controller) markEmpty(a *tracked, done bool) {
 	}
 	slots := v.Present()
 	for _, s := range slots {
-		if s.Fetch != 0 || s.Settled.Generation < r.Generation {
+		if (s.Fetch != 0 || s.Settled.Generation < r.Generation) && !atLaterPurge(r, s) {
 			c.order(a, s, order.Order{Stop: true, Settled: emptied(r)})
 		}
 	}
