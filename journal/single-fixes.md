@@ -375,3 +375,4 @@ The changelog has one line for each family of fixes. These are the lines that th
 - Notices that waited for the signing worker were left unsigned if a charter took back a batch that had all been replaced. Taking one back now sets the alarm.
 - A site that missed a raise of its `keyVersion`, and then had its derived key revoked, was stranded if the only computer with a ticket was a standby. Its voters had granted themselves with the earlier version, so the ground passed over their plea and showed nothing to approve. A plea now also has a grant by each later version that the node holds (saved seed 73401084). A standby still hears of no key until it votes.
 - A site that was put back from an image repeated an old purge below its floor, and that stayed `rolling-out` until the staged floor began. Its machine had caught up with a later purge, whose number was taken for a newer generation's instance (saved seed 73401479).
+- The checker took Files that were deployed alone to be for the code of a rollback that was staged for weeks later. The ground gives them to the code that runs meanwhile, which the checker now expects, and the manual says (saved seed 73400921).

@@ -103,12 +103,26 @@ func (s *site) leavesOut(files, code *intent) bool {
 	if len(commits) == 0 || len(saved) == 0 {
 		return false
 	}
-	if wanted := saved[len(saved)-1].origin; files.With == nil && wanted != nil && wanted.Version == code.Version {
+	if wanted := s.wantedAt(files, saved).origin; files.With == nil && wanted != nil && wanted.Version == code.Version {
 		return false
 	}
 	wentBack := slices.ContainsFunc(saved, func(in *intent) bool { return in.Verb != Deploy && in.From > commits[0].From })
 	joinsFiles := code.Generation > saved[len(saved)-1].Generation // as new code that is deployed after them does
 	return commits[len(commits)-1].With.Generation > code.Generation || files.With == nil && wentBack && !joinsFiles
+}
+
+// wantedAt is the last of the user's generations that were saved before some files. If that is a rollback
+// whose time had yet to come, it is the deploy that was running meanwhile.
+func (s *site) wantedAt(files *intent, saved []*intent) *intent {
+	last := saved[len(saved)-1]
+	if len(saved) == 1 || last.Verb != Rollback || last.At+last.Staged <= files.To {
+		return last
+	}
+	before, shown := saved[len(saved)-2], s.looksAround(files.From, files.From)[0].app(Web)
+	if before.Verb == Deploy && shown.Generation == before.Generation && shown.State == message.Running {
+		return before
+	}
+	return last
 }
 
 // wasTried is false if a service ran that used the model, from before a deploy of that until it passed, and had not served on it for long enough.

@@ -65,3 +65,15 @@ func TestEachRuleOnFilesFindsWhatIsPlantedForIt(t *testing.T) {
 		}
 	}
 }
+
+func TestAStagedRollbackExcusesNoOldModelForTheCodeThatRunsMeanwhile(t *testing.T) {
+	t.Parallel()
+	log := logWithModels()
+	log.Given[2].With = log.Given[0]
+	back := give(log, usage.Command{At: 3 * hour, Verb: usage.Rollback, Staged: 1000 * hour})
+	back.Generation, back.Targets = 3, []api.Target{{Name: cluster, Restores: 1}}
+	giveModel(log, log.Processes[5], 1, 6*hour)
+	if findings := fmt.Sprint(usage.Check(log)); !strings.Contains(findings, "after a newer one had settled") {
+		t.Errorf("the old model is not among %s", findings)
+	}
+}
