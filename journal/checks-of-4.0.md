@@ -166,3 +166,19 @@ Many have Go tests. One rule is also wider than the manual: for the outfitter's 
 | 73401479 | A removal below the floor never ended. **The product's, [mended](single-fixes.md)** |
 | 73401743 | A release started that was never good. **The product's, [mended](bugs/cancellation-drops-a-waiting-last-good.md)** |
 | 30 more that change keys | 73500139 failed: a stateful replica started without its data, and no loss was seen to be reported. **Not traced,** and a known issue |
+
+## Rehearsal, cases, soaks and two cores before the last changes
+**CI.** f3d9f506 failed one test, beside eight developers and at a load of up to 184. Error lines had brought the logbook's packages into every shim, which 7b59bea3 undid.
+
+**Two cores.** In a fresh clone of 6eb55b5c, the README's demo took 134 s with its build, and its tests passed in 36 minutes.
+
+**The shared cases,** on c340485e with `JOBS=8`, in all folders but `scale` and `backlog`: 663 passed and 16 failed.
+
+| Cases | Cause |
+|---|---|
+| The five that must fail, and five that lose their subject | As before |
+| Three of `wanted`, and `wanted/viewer-can-preview-a-commit` | Not built; a preview needs `--dry-runs` |
+| `assumed/app-renames-across-its-directories-on-linux-5-15` | The shorter manual had lost that limit. It is back, with about 25 others, and the case passes |
+| `wanted/command-line-builds-for-mac-and-windows` | One package did not compile, at a load of up to 390 and while the build cache was being swept. Alone, the same commit passed. The compiler's words were not kept |
+
+**A soak** of 78 minutes on 04c390cd had 249 releases and no fault. Another began on 2ec1dd9c. The changes to timers that came too late for it are the outbox's repeated question, and the signer's wake-up.

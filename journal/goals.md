@@ -8,21 +8,20 @@ Each row has the last figure, and links to its method. A goal that is not here w
 
 | Goal | Result | What holds it |
 |---|---|---|
-| No known issue runs the wrong thing or breaks order | None runs the wrong thing. [Two break order](../README.md#known-issues) | See [the deploy that was never sent](one-way-back.md), and the ticket's row. [The scheduled run](bugs/scheduled-run-outlives-its-shim.md), [the damage](bugs/start-trusts-an-old-check.md) and [the slow start](bugs/slow-start-is-overtaken.md) are fixed, each down to a limit. [Three computers](bugs/one-computer-counted-as-two-keepers.md) is one by proof |
+| No known issue runs the wrong thing, breaks order or says what is false | None runs the wrong thing. [Three break order, and two say what is false](../README.md#known-issues) | The attempts: [the hook that was never sent](one-way-back.md), [the copied ticket](joining.md), and [three computers](bugs/one-computer-counted-as-two-keepers.md). The forecast's sampling needs level 4. The missing `data-lost` came too late to be traced |
 | Fewer lines of rules in `ground/ledger` and `cluster` | Without tests, 13,844 became 14,315, and 28,904 became 30,614 | What serves 3.1 beside the new rules stays for one release. [Stamps](stamps.md) and [repeats](a-change-is-fixed.md) each took more lines than they replaced |
 | Every key can be replaced, and traffic keys change daily | [Not the root, and none by the calendar](rekeying.md#what-differs-from-the-plan-and-what-that-gives-up) | The root also signs passes and endorsements, and derives the API's authority. A daily key would give a thief no less |
 | A derived key is good only for a wiped node's upgrade | It is good for everything until it is revoked, and then for nothing | The ground would have to believe reports under a stolen key |
 | The operators' commands on macOS and Windows | [Both compile, and one ran under Wine](macos-and-windows.md). Git's part was tested only on Linux | No such computer |
 | `ledger/ties` | Not cut out | It needs `Step` and `Pair` moved out of the ledger first |
-| Each rule is drawn by the seeds, and judged by the fault run | Rule 2 has neither. Rules 3 and 6 have no rule of their own in the fault run | Not built yet |
+| Each rule is drawn by the seeds | Rule 2 is not, though the fault run judges it | The simulator runs one program |
 | No decision matches English | The ground still reads a note's words in three places, and so does part of the lab | Not built yet |
-| Each new feature has its draws, and its rule in the fault run | Known layers have no draws. The logbook's budget, the new patch formats and wide rollouts have no rule of their own there | Not built yet |
+| Each new feature has its draws, and its rule in the fault run | Known layers and repeating plans have no draws. The new patch formats, wide rollouts, the freeing of broken uploads and the wait for a slow start have no rule of their own there | Not built yet |
 | A delivery within twice the hardware's limit | [4.9 times for an install, 8.3 for an upgrade and 19 for an edit](where-the-time-goes.md#the-site-of-200-again-with-patches-in-parts), on 205 machines of one core; 2.1 for one large file | Saving overlaps nothing, and a machine lays files out only once it has them all |
 | Installs and upgrades at 0.35 and 0.45 of 3.1's time, with no more bytes | [0.42 and 0.64](real-sizes-timed.md), before a change that took them to [0.83 and 0.68 of that commit's](less-work-at-real-sizes.md). Spark's install sends 4.8% more, and PyTorch's upgrade 1.4% | Processor work with no one cause, and 12 GB of writes for an install of 1.2 |
 | A machine's work follows the change | [An edit of three files takes it 4.5 core-seconds](less-work-at-real-sizes.md#what-stands-in-the-way) for 1.2 GB | No inode is in two trees, and each tree is read whole before a start |
-| Every fresh seed passes, or has a traced cause | [A few in a thousand fail](checks-of-4.0.md), mostly for a case that the checker lacks | |
+| Every fresh seed passes, or has a traced cause | [12 of about 3,350 failed](checks-of-4.0.md#fresh-seeds-before-the-last-changes). Ten are mended, one is the lab's, and one is not traced | |
 | The same peak memory for 1 GB and 8 GB | [15 to 55% more](less-work-at-real-sizes.md#memory) | The manifest and the store's index are in memory, and a short run fills fewer buffers |
-| A real release of 4 GB under kills | [2.2 GB](testers.md), and no decoding machine was killed | The disk of one computer. Nothing is lent at the quickest effort |
 | A flat cost for each machine of a rollout, to 5,000 | [1.1, 1.6 and 3.6 ms](wide-rollouts.md) at 200, 1,600 and 5,000 | A whole step each minute, and each report |
 | 3 kB of status a day for a machine, on the real clock | [2.9 kB at a site of 20](status-budget.md), on a clock 60 times as fast. Smaller sites miss | A site costs about 45 kB whatever its size |
 | A planned contact names its carrier | [Its site does](carriers.md) | |
@@ -43,6 +42,9 @@ Each row has the last figure, and links to its method. A goal that is not here w
 | Half an hour there at five times the mean rate | Not run | Time |
 | Fleets of 40 and 2,000 sites are no slower | Five of six figures are no slower. At 2,000 sites a release is shown up to 5% later | Not traced; the computer was busy |
 | The plan stored by link | [Not built.](forty-thousand-sites-again.md#the-plan-by-link) One new contact takes 8 to 10 s at 40,000 sites | The plan is one value |
+| The brief's fleet under faults on close to 1,000 machines; 5,000 real sites | Not run with 4.0. [229 computers](where-the-time-goes.md#the-site-of-200-again-with-patches-in-parts) took one release, with no fault | Time |
+| Every figure is timed alternately with 3.1, three times each | Real sizes and small fleets are. 40,000 sites, which 3.1 cannot hold, and the delivery to 205 machines are single runs. The real day was, but [unfairly](the-latest-pairs.md#on-real-processes) | |
+| Every open bug has a test that is expected to fail | About half have one | The rest were found by reading, seen once, or need load |
 
 ## 3.0
 
