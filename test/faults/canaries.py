@@ -10,10 +10,12 @@ PROBATION = 16  # minutes. It ends before the third exit, and after the second b
 # The fault, whom it strikes, and how long before the exit it begins. Each lasts a second, so the second kind has just ended.
 AIMS = {'agent-dead': ('kill', 'machine', .5), 'agent-just-back': ('kill', 'machine', 1.3), 'agent-cut-off': ('cut', 'machine', .5), 'leader-dead': ('kill', 'controller', .5)}
 ROUNDS = ['sound', 'agent-dead 1', 'agent-dead 2', 'agent-dead 1 2', 'agent-just-back 2', 'agent-cut-off 2', 'leader-dead 2']
+rounds = {}  # by app and generation
 
 
 def starts(f, name, generation, cluster):
-    return [note['t'] for note in list(f.notes) if (note['app'], note['gen'], note['cluster'], note['what']) == (name, generation, cluster, 'began')]
+    """Those of a generation's own release. The one before may start again under its number."""
+    return [note['t'] for note in list(f.notes) if (note['app'], note['gen'], note['cluster'], note['what']) == (name, generation, cluster, f'round:{rounds[name, generation]}')]
 
 
 def hide_exits(f, r, card, name, generation, cluster):
@@ -32,8 +34,10 @@ def hide_exits(f, r, card, name, generation, cluster):
 
 
 def send(f, name, script, clusters, wave, n, **spec):
-    at = write(f.work / name, app(f, name, f'{script} # {n}', clusters, **spec))
-    return json.loads(f.must('deploy', '-f', at / f'{name}.yaml', '--wave', ','.join(wave), '--request-id', f'{name}-{n}', '-o', 'json').stdout)['generation']
+    at = write(f.work / name, app(f, name, script.replace('note began', f'note began; note round:{n}'), clusters, **spec))
+    generation = json.loads(f.must('deploy', '-f', at / f'{name}.yaml', '--wave', ','.join(wave), '--request-id', f'{name}-{n}', '-o', 'json').stdout)['generation']
+    rounds[name, generation] = n
+    return generation
 
 
 def await_wave(f, name, generation, cluster):
