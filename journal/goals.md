@@ -44,7 +44,7 @@ Each row has the last figure, and links to its method. A goal that is not here w
 | The plan stored by link | [Not built.](forty-thousand-sites-again.md#the-plan-by-link) One new contact takes 8 to 10 s at 40,000 sites | The plan is one value |
 | The brief's fleet under faults on close to 1,000 machines; 5,000 real sites | Not run with 4.0. [229 computers](where-the-time-goes.md#the-site-of-200-again-with-patches-in-parts) took one release, with no fault | Time |
 | Every figure is timed alternately with 3.1, three times each | Real sizes and small fleets are. 40,000 sites, which 3.1 cannot hold, and the delivery to 205 machines are single runs. The real day was, but [unfairly](the-latest-pairs.md#on-real-processes) | |
-| Every open bug has a test that is expected to fail | About half have one | The rest were found by reading, seen once, or need load |
+| Every open bug has a test that is expected to fail | About two in five have one | The rest were found by reading, seen once, or need load |
 
 ## 3.0
 

@@ -4,6 +4,8 @@
 
 Generation 9 was in its hook, and 10, a `rollback --to last-good`, waited for that to end. A deploy followed, and was cancelled. The cancellation took the place of 10, and the cluster went on to start 9's release, which had never been good.
 
+A fault run (seed 498673) found the same on real processes, where the `last-good` had run but was not yet reported, and a plain rollback followed the deploy. With the fix, that history ends on the good release.
+
 **Cause.** The ground cannot know whether 9 became good before 10 arrived, so it leaves the choice to the cluster. Such a choice is "what you ran before these generations, good or not". No intent could say "your last good release, but not these".
 
 **Fix.** The choice now names the newest such rollback that it passes (`GoodBelow`). Below that generation, the cluster takes only a release that is good. The saved seed fails without it.
