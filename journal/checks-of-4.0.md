@@ -182,3 +182,35 @@ Many have Go tests. One rule is also wider than the manual: for the outfitter's 
 | `wanted/command-line-builds-for-mac-and-windows` | One package did not compile, at a load of up to 390 and while the build cache was being swept. Alone, the same commit passed. The compiler's words were not kept |
 
 **A soak** of 78 minutes on 04c390cd had 249 releases and no fault. Another began on 2ec1dd9c. The changes to timers that came too late for it are the outbox's repeated question, and the signer's wake-up.
+
+## The fault run, at the end
+
+Someone who wrote none of the product [repaired the run](fault-runs.md#the-rules-that-seed-571908-showed-to-be-wrong-or-idle), and played it as changes landed. Each seed was fresh, with two or three profiles at once on four cores. The machine's load was mostly 45 to 110, and once 200.
+
+| Commit | Seed | Profiles | Broke |
+|---|---|---|---|
+| 04c390cd | 79400 | `exits`, `rewinds`, `passes` | P99, P101, P128 and P806, as that entry tells. `owned` stopped on a wrong flag of the run's |
+| 04c390cd | 849757 | `released`, `builders`, `owned` | Nothing |
+| 2f1302a2 | 386925, 221565 | `exits`; `rewinds`, `calm`, `sharing`, `crashes` | Nothing |
+| 7ecca71d | 471404 | `disks`, `shipping`, `amnesia`, `heavy`, `storage` | Nothing |
+| 87be0f9d | 288627 | `passes`, `restore`, `small`, `bearers`, `far` | Nothing |
+| 7b59bea3 | 210753 | `crashes`, `upgrade`, `sharing`, `keys`, `paths` | Nothing |
+| c340485e | 601754 | `owned`, `retirements`, `parts`, `errors` | Nothing |
+| 4670263f | 86486 | `disks`, `images`, `volumes`, `lost-regions` | P704, [the run's and the manual's](fault-runs.md#two-more-rules-that-were-wrong). With twelve releases kept, the same seed held |
+| a5c7d6fe | 193694 | `standbys`, `regrets` | Nothing |
+| 86ec14ea | 231411 | `mirrors`, `carriers` | Nothing |
+
+### Seed 498673
+All 44 profiles ran once on b7490294, with `--jobs 8` on 18 cores, in 24 minutes. They had 26,477 operations and 4,603 faults. 139 promises held, **3 broke,** and 42 are left to tests. No step fell short, every rule was put to the test, and all 175 plants were caught. **It is not clean.** `released` left no node behind, in its five moves or its reinstalls from 2.0, 3.0 and 3.1.
+
+| Profile | Broke | Who is wrong |
+|---|---|---|
+| `disks` | P5, `right-release` | **The product.** The rule is unchanged |
+| `exits` | P101, `crashing-canary-opens-no-wave` | The run. The release before started again under the new number, and was counted as an instance, so the canary had exited only once. It now counts a generation's own release |
+| `mirrors` | P9, `converges` | The run. A first install was saved 0.05 s before the ground lost every disk, and only its intent reached the sites. Status showed that truly, and the operator left out the manual's step of deploying it again. That step is added, and has yet to meet such a row |
+
+**A rollback ran a deploy that the operator had gone back from.** It repeats on real processes, with no fault but a silent uplink. A and B have run. A rollback and a deploy of C arrive together, and C begins. `rollback --to last-good` returns to B. A deploy of D and a plain rollback arrive together, and C starts again. Without the first rollback, B stays. By the code, that unreported rollback takes B back, so the cluster passes over it, and finds C among what it had replaced. With the fix for seed 73401743, which is of the same kind, B stays in both. The rule would have missed this had C's hook run, since it allows a return to a displaced deploy.
+
+**A second seed, 624552, was stopped after two minutes.** Starting it beside the first was a mistake: 22 profiles on 18 cores took the load to 410. From five minutes in, the load was 48 at the median and 90 at most. Its eleven unfinished records broke only `rollback-outlasts-retention`, for a rollback that was saved seconds before the stop. It counts for nothing.
+
+Changes to the product landed after b7490294, and this run has none of them.
