@@ -18,7 +18,7 @@ Each row has the last figure, and links to its method. A goal that is not here w
 | No decision matches English | The ground still reads a note's words in three places, and so does part of the lab | Not built yet |
 | Each new feature has its draws, and its rule in the fault run | Known layers and repeating plans have no draws. The new patch formats, wide rollouts, the freeing of broken uploads and the wait for a slow start have no rule of their own there | Not built yet |
 | A delivery within twice the hardware's limit | [4.9 times for an install, 8.3 for an upgrade and 19 for an edit](where-the-time-goes.md#the-site-of-200-again-with-patches-in-parts), on 205 machines of one core; 2.1 for one large file | Saving overlaps nothing, and a machine lays files out only once it has them all |
-| Installs and upgrades at 0.35 and 0.45 of 3.1's time, with no more bytes | [0.42 and 0.64](real-sizes-timed.md), before a change that took them to [0.83 and 0.68 of that commit's](less-work-at-real-sizes.md). Spark's install sends 4.8% more, and PyTorch's upgrade 1.4% | Processor work with no one cause, and 12 GB of writes for an install of 1.2 |
+| Installs and upgrades at 0.35 and 0.45 of 3.1's time, and 2 and 0.8 of the best tool's | [Missed over 3.1: 0.38 and 0.50](real-sizes-timed.md#the-run-at-a5c7d6fe). Not shown over the tools: 2.17 and 0.86 by their earlier times, 1.51 and 0.64 by a slow run of them. Met: an image's two changes (0.07, 0.32), bytes at `quick` (0.72, 0.53), and at most 5% more bytes (4.8%). Not measured in this run: 100 Mbit/s, `burst` and `go best` | Processor work with no one cause, and 12 GB of writes for an install of 1.2 |
 | A machine's work follows the change | [An edit of three files takes it 4.5 core-seconds](less-work-at-real-sizes.md#what-stands-in-the-way) for 1.2 GB | No inode is in two trees, and each tree is read whole before a start |
 | Every fresh seed passes, or has a traced cause | [12 of about 3,350 failed](checks-of-4.0.md#fresh-seeds-before-the-last-changes). Ten are mended, one is the lab's, and one is not traced | |
 | The same peak memory for 1 GB and 8 GB | [15 to 55% more](less-work-at-real-sizes.md#memory) | The manifest and the store's index are in memory, and a short run fills fewer buffers |

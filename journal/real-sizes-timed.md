@@ -1,8 +1,55 @@
 # Real sizes, timed against release 3.1
 
-**The question.** How much sooner does 12087145 deliver real software than 2b1b8942, release 3.1, and what sets each wait now?
+**The question.** How much sooner does a5c7d6fe deliver real software than 2b1b8942, release 3.1?
 
-**The answer.** Installs take 0.42 of the time and upgrades 0.64, where the targets were 0.35 and 0.45. Both are missed. The two targets for changes to an image are met, and no row sends over 5% more bytes. One row, the edit of three files, is slower than in 3.1.
+**The answer.** Installs take 0.38 of the time and upgrades 0.50, where the targets were 0.35 and 0.45. Both are missed. Every row's median is below 3.1's, and no row sends over 5% more bytes.
+
+## The run at a5c7d6fe
+
+This followed [the method below](#method), on another such machine. The commits ran alternately, three times each, and no deploy failed. SHA-256 ran at 1.5 to 1.6 GB/s, and synced writes at 1.8 to 2.6 GB/s.
+
+- **The host withheld processors for 275 s in the old commit's first run,** and for at most 2.1 s in any other. That run sets no row's median but `env edit`'s.
+- **The peers took 1.0 to 3.1 times as long as in the earlier run.** They ran once, just before that disturbed run, and what the host withheld from them was not recorded. So the last column uses their earlier times, from another machine, and the targets are judged by it.
+
+Times are seconds, in the order of the runs, and ratios are of medians. Each commit sent the same bytes in all its runs.
+
+| Step | Old | New | New over old | Bytes | Quickest peer | New over peer | Over the earlier peer |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| env install | 27.7, 15.6, 18.2 | 14.0, 12.7, 10.0 | 0.70 | 302,782,862 | 6.65, zstd | 1.91 | 2.62 |
+| env edit | 3.3, 3.5, 2.2 | 2.3, 2.4, 2.0 | 0.70 | 114 | 4.25, rsync | 0.54 | 0.71 |
+| env upgrade | 24.8, 13.4, 13.6 | 11.4, 9.4, 8.4 | 0.69 | 65,070,957 (was 64,183,586) | 15.51, zstd | 0.61 | 0.84 |
+| image install | 37.7, 27.3, 26.8 | 15.3, 15.2, 16.0 | 0.56 | 305,348,926 | 11.69, registry | 1.31 | 1.53 |
+| image top | 14.8, 11.6, 11.4 | 0.8, 0.7, 0.8 | 0.07 | 625 | 0.43, registry | 1.86 | 5.71 |
+| image edit | 17.1, 15.8, 15.9 | 5.1, 5.0, 5.6 | 0.32 | 616 | 19.76, registry | 0.26 | 0.48 |
+| java install | 94.8, 54.1, 48.7 | 6.9, 7.4, 8.1 | 0.14 | 442,318,334 (was 421,876,278) | 5.10, zstd | 1.45 | 2.07 |
+| java upgrade | 1.8, 1.6, 1.6 | 1.1, 1.1, 1.2 | 0.69 | 4,697,907 (was 4,693,030) | 1.60, rsync | 0.69 | 0.93 |
+| go install | 5.7, 5.5, 5.6 | 2.6, 2.5, 2.8 | 0.46 | 94,347,641 | 2.28, zstd | 1.14 | 3.02 |
+| go upgrade | 5.5, 4.6, 4.5 | 2.7, 2.9, 3.0 | 0.63 | 60,168,163 (was 59,676,997) | 4.86, zstd | 0.60 | 0.96 |
+| weights install | 35.2, 22.8, 22.2 | 6.7, 7.9, 7.1 | 0.31 | 414,949,965 (was 414,126,576) | 3.69, rsync and zstd | 1.92 | 1.92 |
+| weights upgrade | 33.7, 30.8, 25.1 | 6.4, 7.5, 6.2 | 0.21 | 263,810,231 (was 273,360,745) | 9.43, zstd | 0.68 | 0.74 |
+
+| Aim | Target | Measured | |
+|---|--:|--:|---|
+| Five installs over 3.1, geometric mean | 0.35 | 0.38 | Missed |
+| Four upgrades over 3.1 | 0.45 | 0.50 | Missed |
+| Installs over the quickest peer | 2 | 1.51; 2.17 by the earlier peers | Not shown: met only by the slow peers |
+| Upgrades over the quickest peer | 0.8 | 0.64; 0.86 by the earlier peers | The same |
+| An image's top layer | 0.12 | 0.07 | Met |
+| Three files of its large layer | 0.4 | 0.32 | Met |
+| Bytes of `env quick`: 186,450,912 for 258,435,346 | 0.8 | 0.72 | Met |
+| Bytes of `java quick`: 223,166,930 for 421,865,434 | 0.7 | 0.53 | Met |
+| The largest rise in bytes, `java install` | 5% | 4.8% | Met |
+| Installs at 100 Mbit/s, `burst` and `go best` | | | Not measured |
+
+With each row's worst new run in place of its median, installs take 0.41 of the old time, and upgrades 0.56. Against each row's best old run, the medians take 0.40 and 0.53.
+
+- **`env edit` is not clearly quicker:** the old commit's best run, 2.2 s, lies within the new range.
+- **Three upgrades send more than 3.1:** `env` 1.4%, `go` 0.8% and `java` 0.1%.
+- **The fewer bytes at `quick` cost processor time.** `env` took 366 to 444 core-seconds against 48 to 70, and `java` 472 to 536 against 199 to 295.
+
+## The earlier run, at 12087145
+
+The sections from here to [the run before patches went in parts](#the-run-before-patches-went-in-parts) are of that commit. Its installs take 0.42 of the time and upgrades 0.64, where the targets were 0.35 and 0.45. Both are missed. The two targets for changes to an image are met, and no row sends over 5% more bytes. One row, the edit of three files, is slower than in 3.1.
 
 ## Method
 
