@@ -18,6 +18,7 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [`--release running` went back to an older release](release-running-starts-old-code.md)
 - [A rollback chose a generation that `needs` had kept from running](rollback-to-what-never-could-run.md)
 - [A saved release was collected](saved-release-collected.md)
+- [A first install made the ground delete another app's running release](first-install-deletes-a-running-release.md)
 - [A staged purge that was superseded still deleted](superseded-purge-deletes.md)
 - [A wave opened for a release that had been taken back](wave-opens-after-a-rollback.md)
 - [A rollback passed over a healthy release after a mistyped secret](wrong-secret-bars-its-release.md)

@@ -47,3 +47,22 @@ func TestOnlyWhatAddsSomethingIsChosenAndTheRestIsSampledOnce(t *testing.T) {
 		}
 	}
 }
+
+// A store shares one copy of each manifest, and collects by it.
+func TestSamplingLeavesAReleasesManifestAsItWas(t *testing.T) {
+	source := &counting{}
+	of := func(data []byte) *release.Manifest {
+		chunks, _ := release.Split(data, source)
+		m, _ := release.New([]release.Entry{{Path: "file", Chunks: chunks}})
+		return m
+	}
+	target, other := of(noise(1, 1<<20)), of(noise(2, 16<<20))
+	before := slices.Clone(other.Entries()[0].Chunks)
+	finder := related.Finder{Source: source, Has: func(digest.Sum) bool { return true }}
+	if _, _, err := finder.Find(t.Context(), target, nil, []*release.Manifest{other}); err != nil {
+		t.Fatal(err)
+	}
+	if !slices.Equal(other.Entries()[0].Chunks, before) {
+		t.Fatal("the search changed the chunks that another release lists")
+	}
+}
