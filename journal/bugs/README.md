@@ -99,6 +99,7 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 ## Backups and restores
 - [The `fleet apply` of a restore put a key in force that its site lacked](a-restore-applies-a-pending-key.md)
 - [After a restore, revoking one group let all the others sign on](a-revocation-resumes-sign-on.md)
+- [One wide deploy ended backups for good, and no lost replica could be replaced](wide-record-ends-backups.md)
 - [A restored ground hid the apps that were newer than its backup](apps-that-a-restore-forgot.md)
 - [A backup or a restore lost what it had](backup-and-restore-lose.md)
 - [After a restore, the only working admin could be revoked](last-working-admin-revoked.md)

@@ -10,7 +10,6 @@ import (
 	"slices"
 
 	"lodestar/internal/platform/disk"
-	"lodestar/internal/platform/lan"
 	"lodestar/internal/protocol/wire"
 )
 
@@ -140,14 +139,13 @@ func readFrame(r io.Reader, previous []byte) (in part, sum []byte, err error) {
 	if err := binary.Read(r, binary.BigEndian, &length); err != nil {
 		return in, nil, fmt.Errorf("%w: %w", errDamagedBackup, err)
 	}
-	if length > lan.MaxMessage {
-		return in, nil, errDamagedBackup
-	}
-	frame := make([]byte, length+sha256.Size)
-	if _, err := io.ReadFull(r, frame); err != nil {
+	// A frame is as long as its largest value. The length may be damaged, so room is made only for bytes that come.
+	var frame bytes.Buffer
+	frame.Grow(int(min(length, 2*partBytes)))
+	if _, err := io.CopyN(&frame, r, int64(length)+sha256.Size); err != nil {
 		return in, nil, fmt.Errorf("%w: %w", errDamagedBackup, err)
 	}
-	body, sum := frame[:length], frame[length:]
+	body, sum := frame.Bytes()[:length], frame.Bytes()[length:]
 	if !bytes.Equal(sum, chain(previous, body)) {
 		return in, nil, errDamagedBackup
 	}

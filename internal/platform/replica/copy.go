@@ -19,6 +19,8 @@ type request struct {
 	First   bool     `cbor:"2,keyasint,omitempty"`
 	Lineage lineage  `cbor:"3,keyasint,omitempty"`
 	Applied position `cbor:"4,keyasint,omitempty"`
+	// Joins is set if the asker reads part.Cut. Release 4.0 would store a value without its beginning.
+	Joins bool `cbor:"5,keyasint,omitempty"`
 }
 
 // header describes the moment that a copy or a backup is of.
@@ -41,6 +43,8 @@ type part struct {
 	Refused bool    `cbor:"6,keyasint,omitempty"`
 	// Number counts a copy's parts from 1, since the LAN drops one that is too large. Release 3.1 gives none.
 	Number uint64 `cbor:"7,keyasint,omitempty"`
+	// Cut is the next piece of a value that is too large for one message. The last of the next Items has the rest.
+	Cut []byte `cbor:"8,keyasint,omitempty"`
 }
 
 // serving is a copy on its way out.
@@ -49,6 +53,26 @@ type serving struct {
 	keys    *dump // nil if the asker needs none
 	entries []entry
 	sent    uint64
+	joins   bool
+	// items have been read, and wait until the last one's value is short enough.
+	items []item
+}
+
+// cutBytes is the most of one value that a part of a copy carries.
+const cutBytes = 4 * partBytes
+
+// nextKeys gives the Items or the Cut of a part.
+func (s *serving) nextKeys() (items []item, cut []byte) {
+	if s.items == nil {
+		s.items = s.keys.next()
+	}
+	if last := len(s.items) - 1; s.joins && last >= 0 && len(s.items[last].Value) > cutBytes {
+		value := s.items[last].Value
+		s.items[last].Value = value[cutBytes:]
+		return nil, value[:cutBytes]
+	}
+	items, s.items = s.items, nil
+	return items, nil
 }
 
 func (g *Group) serve(p *peer, r request) {
@@ -59,7 +83,7 @@ func (g *Group) serve(p *peer, r request) {
 		if continues {
 			p.serving = &serving{id: r.ID, entries: s.after(r.Applied.Index)}
 		} else {
-			p.serving = &serving{id: r.ID, entries: s.after(s.Base.Index), keys: newDump(s)}
+			p.serving = &serving{id: r.ID, entries: s.after(s.Base.Index), keys: newDump(s), joins: r.Joins}
 		}
 	}
 	s := p.serving
@@ -69,8 +93,8 @@ func (g *Group) serve(p *peer, r request) {
 	}
 	s.sent++
 	out.Number = s.sent
-	if s.keys != nil && !s.keys.done() {
-		out.Items = s.keys.next()
+	if s.items != nil || s.keys != nil && !s.keys.done() {
+		out.Items, out.Cut = s.nextKeys()
 	} else {
 		for size := 0; len(s.entries) > 0 && size < partBytes; s.entries = s.entries[1:] {
 			out.Entries = append(out.Entries, s.entries[0])
@@ -117,6 +141,8 @@ type fetch struct {
 	header   *header
 	entries  []entry
 	received uint64
+	// cut gathers the Cut of the parts since the last that had Items.
+	cut []byte
 }
 
 func (g *Group) beginFetch(from *peer, l lineage) {
@@ -145,7 +171,7 @@ func (g *Group) askForCopy(from *peer, l lineage, r request) {
 	}
 	s, random := g.store, g.loop.Rand()
 	g.fetch = &fetch{id: random.Uint64(), from: from, lineage: l, slot: s.Slot + 1 + random.Uint32N(1<<31)}
-	r.ID, r.First = g.fetch.id, true
+	r.ID, r.First, r.Joins = g.fetch.id, true, true
 	g.send(from, message{Ask: &r})
 }
 
@@ -176,6 +202,10 @@ func (g *Group) receivePart(from *peer, in part) {
 	if in.Final {
 		g.install(f)
 		return
+	}
+	f.cut = append(f.cut, in.Cut...)
+	if last := len(in.Items) - 1; last >= 0 && f.cut != nil {
+		in.Items[last].Value, f.cut = append(f.cut, in.Items[last].Value...), nil
 	}
 	var b disk.Batch
 	setItems(&b, f.slot, in.Items)

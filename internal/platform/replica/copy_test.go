@@ -1,6 +1,8 @@
 package replica_test
 
 import (
+	"fmt"
+	"maps"
 	"strings"
 	"testing"
 	"time"
@@ -57,5 +59,39 @@ func TestACopyThatHasMissedAPartIsNotInstalled(t *testing.T) {
 	s.converge()
 	if toDrop != 0 || laggard.loads != 2 {
 		t.Errorf("%d parts are yet to be dropped, and the laggard loaded %d times", toDrop, laggard.loads)
+	}
+}
+
+func TestAValueThatNoMessageHoldsIsCopiedAndBackedUp(t *testing.T) {
+	t.Parallel()
+	s := runningSite(t, 1)
+	leader, emptied, restored := s.roles()
+	var text strings.Builder
+	for text.Len() < lan.MaxMessage/3 {
+		fmt.Fprint(&text, text.Len())
+	}
+	for _, key := range []string{"a", "z"} { // one is the last of all
+		s.put(leader, key+"="+text.String())
+		s.put(leader, key+"=*")
+		s.put(leader, key+"=*")
+	}
+	s.fill(leader, "k", 100, 1001)
+	want := leader.all()
+	if len(want["a"]) <= lan.MaxMessage {
+		t.Fatalf("the value has only %d bytes", len(want["a"]))
+	}
+
+	restored.restores(t, backup(s, leader))
+	restored.start()
+	if s.converge(); !maps.Equal(restored.all(), want) {
+		t.Error("the backup differs")
+	}
+	for range 6 { // so that the log no longer has them
+		s.fill(s.leader(), "k", 2000, 1001)
+	}
+	emptied.Disk().Wipe()
+	emptied.start()
+	if s.converge(); emptied.get("a") != want["a"] || emptied.get("z") != want["z"] {
+		t.Error("the copy differs")
 	}
 }

@@ -63,6 +63,7 @@ func (d *dump) item(key string, value []byte) item {
 
 func (d *dump) done() bool { return d.scanned && len(d.saved) == 0 }
 
+// next stops at the item that fills a part, so only the last can be large.
 func (d *dump) next() (items []item) {
 	size := 0
 	add := func(it item) {

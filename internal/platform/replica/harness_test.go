@@ -18,7 +18,7 @@ import (
 const tag replica.Tag = "test"
 
 // registers is a machine whose command "key=value" returns the key's old value.
-// No value deletes the key, and "+" lengthens it, which shows a replayed command.
+// No value deletes the key, and "+" lengthens it, which shows a replayed command. "*" doubles it.
 type registers struct {
 	state disk.Reader
 	loads int
@@ -40,6 +40,8 @@ func (r *registers) Apply(tx replica.Tx, index uint64, command []byte) any {
 		tx.Delete(key)
 	case "+":
 		tx.Set(key, slices.Concat(old, []byte(value)))
+	case "*":
+		tx.Set(key, slices.Concat(old, old))
 	default:
 		tx.Set(key, []byte(value))
 	}
