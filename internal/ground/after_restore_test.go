@@ -1,7 +1,9 @@
 package ground
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -254,5 +256,26 @@ func TestNoNewDeployHasASignatureThatCoversAMixtureOfOverrides(t *testing.T) {
 		if _, refusal := g.approve(ledger.Submit{Submission: upgrade}, []string{"a"}, false); (refusal == nil) != (layers != nil) {
 			t.Errorf("with %d layers: %v", len(layers), refusal)
 		}
+	}
+}
+
+func TestAnAlertNamesAReleaseThatNoReplicaHas(t *testing.T) {
+	s := newTrio(t, 3)
+	s.save(lt.Deploy(1, "a"))
+	g, sound := s.leader().ground, s.leader().ground.config.Depot
+	named := func() bool {
+		s.Run(time.Minute)
+		alerts, _ := g.view.For(lt.Admin).Alerts()
+		return slices.ContainsFunc(alerts, func(a api.Alert) bool {
+			return a.Kind == api.ReleaseGone && a.App == lt.App && strings.Contains(a.Message, fmt.Sprint(lt.Release(1).Short()))
+		})
+	}
+	g.retention.depot, g.retention.nowhere[lt.Release(1)] = emptyDepot{sound}, true
+	if !named() {
+		t.Error("no alert names it")
+	}
+	g.retention.depot = sound
+	if named() {
+		t.Error("the alert outlasts its mending")
 	}
 }

@@ -75,7 +75,7 @@ func takeSample(ctx context.Context, source release.Source, m *release.Manifest)
 	share := min(1, min(max(size/16, 4<<20), 32<<20)/size)
 	var portions []portion
 	for _, p := range portionsOf(m, nil) {
-		p.chunks = slices.DeleteFunc(slices.Clone(p.chunks), func(chunk release.Chunk) bool {
+		p.chunks = slices.DeleteFunc(p.chunks, func(chunk release.Chunk) bool {
 			return float64(binary.BigEndian.Uint32(chunk.Sum[:])) > share*math.MaxUint32
 		})
 		if len(p.chunks) > 0 {

@@ -95,12 +95,27 @@ func New(entries []Entry) (*Manifest, error) {
 			entries[i].Chunks = slices.Clip(m.chunks[start:])
 		}
 	}
-	hash := sha256.New()
-	if length, _ := m.WriteTo(hash); length > MaxManifest { // A hash takes every write.
+	id, length := m.sum()
+	if length > MaxManifest {
 		return nil, invalid("its list of files takes more than the limit of %d MiB", MaxManifest>>20)
 	}
-	m.id = digest.Sum(hash.Sum(nil))
+	m.id = id
 	return m, nil
+}
+
+func (m *Manifest) sum() (_ digest.Sum, length int64) {
+	hash := sha256.New()
+	length, _ = m.WriteTo(hash) // A hash takes every write.
+	return digest.Sum(hash.Sum(nil)), length
+}
+
+// Verify fails if the manifest no longer has its id, as after a write to a slice that it returned.
+// Whoever deletes by a manifest calls it first.
+func (m *Manifest) Verify() error {
+	if id, _ := m.sum(); id != m.id {
+		return fmt.Errorf("the manifest of %s has changed in memory", m.id.Short())
+	}
+	return nil
 }
 
 // ID names the release. It is the SHA-256 of Encode.

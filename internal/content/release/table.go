@@ -3,7 +3,6 @@ package release
 import (
 	"hash/maphash"
 	"iter"
-	"slices"
 )
 
 // Table finds values by a chunk that each leads to. It keeps no copy of the chunks, and so takes a fifth
@@ -100,14 +99,9 @@ func ChunksOf(releases ...*Manifest) *Set {
 	return SetOf(lists...)
 }
 
-// AddNew adds chunks to a set, and returns those that were new. If all were, that is the list itself.
-func AddNew(set *Set, chunks []Chunk) []Chunk {
-	same := 0
-	for same < len(chunks) && set.Add(&chunks[same]) {
-		same++
-	}
-	added := slices.Clip(chunks[:same])
-	for i := same; i < len(chunks); i++ {
+// AddNew adds chunks to a set, and returns a list of the caller's own with those that were new.
+func AddNew(set *Set, chunks []Chunk) (added []Chunk) {
+	for i := range chunks {
 		if set.Add(&chunks[i]) {
 			added = append(added, chunks[i])
 		}

@@ -20,8 +20,13 @@ func TestASetAgreesWithAMap(t *testing.T) {
 			chunks = append(chunks, chunk)
 		}
 		given := slices.Clone(chunks)
-		if got := AddNew(set, chunks); !slices.Equal(got, want) || !slices.Equal(chunks, given) {
+		got := AddNew(set, chunks)
+		if !slices.Equal(got, want) {
 			t.Fatalf("%d of %d were new, and not %d", len(got), len(chunks), len(want))
+		}
+		clear(got)
+		if !slices.Equal(chunks, given) {
+			t.Fatal("a change to the result reached the list that was given")
 		}
 	}
 	if all := slices.Collect(set.All()); len(all) != len(naive) {

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 	"syscall"
+	"testing"
 	"time"
 	"weak"
 
@@ -83,8 +84,19 @@ func (s *Store) Damaged() []message.Damage {
 	return damaged
 }
 
-// Manifest returns a release's manifest, even if some of its chunks are lost.
+// Manifest returns a release's manifest, even if some of its chunks are lost. All callers share
+// one copy, so in a test each call also looks whether an earlier one has written to it.
 func (s *Store) Manifest(id digest.Sum) (*release.Manifest, error) {
+	m, err := s.manifest(id)
+	if err == nil && testing.Testing() {
+		if err := m.Verify(); err != nil {
+			panic(err)
+		}
+	}
+	return m, err
+}
+
+func (s *Store) manifest(id digest.Sum) (*release.Manifest, error) {
 	s.catalog.Lock()
 	held, cached := s.releases[id], s.manifests[id].Value()
 	s.catalog.Unlock()
@@ -226,7 +238,7 @@ func (s *Store) Audit() (changed, complete bool) {
 func (s *Store) Commit(m *release.Manifest) error {
 	lease := s.Lease()
 	defer lease.Close()
-	if err := s.whole(m); err != nil {
+	if err := errors.Join(m.Verify(), s.whole(m)); err != nil {
 		return err
 	}
 	draft, err := files.NewDraft(s.manifestDir)

@@ -123,7 +123,7 @@ func (s *Store) Sweep() (complete bool, err error) {
 	}
 	s.mu.Unlock()
 	for _, id := range s.Known() {
-		m, err := s.Manifest(id)
+		m, err := s.manifest(id)
 		switch held := s.holding(id); {
 		case err == nil:
 		case held == nil:
@@ -135,11 +135,13 @@ func (s *Store) Sweep() (complete bool, err error) {
 		default:
 			continue
 		}
-		for _, chunk := range m.Chunks() {
-			s.use(chunk)
+		if err := s.useAll(m); err != nil {
+			return false, err
 		}
 	}
-	useUnfinished(s)
+	if err := useUnfinished(s); err != nil {
+		return false, err
+	}
 	s.rollIfUnused(floor)
 	_ = s.sync() // A pack that cannot be synced is sealed all the same.
 
@@ -156,6 +158,21 @@ func (s *Store) Sweep() (complete bool, err error) {
 		err = errors.Join(err, s.keepOnly(p, survivors[p]))
 	}
 	return complete && err == nil, err
+}
+
+// useAll spares a release's chunks from a sweep. Everyone shares the manifest, so it is verified, and after
+// its use, which also finds a change that was made meanwhile. One that is wrong is read afresh at its next use.
+func (s *Store) useAll(m *release.Manifest) error {
+	for _, chunk := range m.Chunks() {
+		s.use(chunk)
+	}
+	err := m.Verify()
+	if err != nil {
+		s.catalog.Lock()
+		defer s.catalog.Unlock()
+		delete(s.manifests, m.ID())
+	}
+	return err
 }
 
 // rollIfUnused lets the active pack be swept, if it holds garbage.

@@ -247,3 +247,34 @@ func TestAManifestIsSharedWhileInUseAndThenForgotten(t *testing.T) {
 		s.catalog.Unlock()
 	}
 }
+
+func TestAManifestThatACallerHasChangedFreesNothingAndIsReadAfresh(t *testing.T) {
+	for name, keep := range map[string]func(*Store, *release.Manifest) error{
+		"committed":  (*Store).Commit,
+		"unfinished": func(s *Store, m *release.Manifest) error { return s.Unfinished.Keep(m) },
+	} {
+		s := open(t, t.TempDir())
+		own, err := putFiles(s, 1, 2)
+		ok(t, err)
+		shared, err := s.Decode(own.Encode())
+		ok(t, errors.Join(err, keep(s, own)))
+		clear(shared.Entries()[0].Chunks)
+		if _, err := s.Sweep(); err == nil {
+			t.Errorf("%s: the sweep went on", name)
+		}
+		if complete, err := s.Sweep(); !complete || err != nil || len(s.Missing(own)) > 0 {
+			t.Errorf("%s: the next sweep gave %v and %v, and %d chunks are gone", name, complete, err, len(s.Missing(own)))
+		}
+		runtime.KeepAlive(shared)
+	}
+}
+
+func TestAManifestThatACallerHasChangedIsNotCommitted(t *testing.T) {
+	s := open(t, t.TempDir())
+	m, err := putFiles(s, 1)
+	ok(t, err)
+	slices.Reverse(m.Chunks())
+	if err := s.Commit(m); err == nil || s.Has(m.ID()) {
+		t.Error("it was stored under the id that it had")
+	}
+}

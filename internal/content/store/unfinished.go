@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -50,13 +51,12 @@ func (u Unfinished) paths() (paths []string) {
 	return paths
 }
 
-func useUnfinished(s *Store) {
+func useUnfinished(s *Store) (failed error) {
 	for _, path := range s.Unfinished.paths() {
 		data, _ := os.ReadFile(path)
 		if m, err := s.Decode(data); err == nil {
-			for _, chunk := range m.Chunks() {
-				s.use(chunk)
-			}
+			failed = errors.Join(failed, s.useAll(m))
 		}
 	}
+	return failed
 }
