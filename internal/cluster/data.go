@@ -77,6 +77,16 @@ func (c *Controller) trackHomes(a *tracked) bool {
 		for _, machine := range view.Outdated() {
 			c.orderIfHomesStand(a, a.Slots[machine], order.Order{Retag: order.Stale})
 		}
+		for _, home := range a.Known.Homes.Machines {
+			if s, mark := a.Slots[home], view.Awaits(home); mark != 0 && s.Acknowledged() {
+				told := known.Site{Losses: c.keeper.Site().Losses.With(view.Losses()...)}
+				c.keeper.Record(known.Value{Site: &told}, func() {
+					if c.office.Established && a.Slots[home] == s && c.atHand(home) && s.Acknowledged() {
+						c.order(a, s, order.Order{Noted: mark})
+					}
+				})
+			}
+		}
 	}
 	return a.committing
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"lodestar/internal/cluster/agent"
 	"lodestar/internal/platform/knownbug"
 	"lodestar/internal/platform/lan"
 	"lodestar/internal/protocol/message"
@@ -38,9 +39,98 @@ func TestADiskThatGoesBackToAnOlderCopyIsNamed(t *testing.T) {
 		"a reboot":    func(s *rig) { s.powerCut(); s.startAll() },
 	} {
 		t.Run(since, func(t *testing.T) {
-			equal(t, "the losses", lossesAfterAnImage(t, use, 5*time.Minute), "the disk of machine 0 has gone back to an older copy, so replica 0 may lack what it wrote since; ")
+			equal(t, "the losses", lossesAfterAnImage(t, use, 5*time.Minute), olderCopy)
 		})
 	}
+}
+
+// tellOfImage does to a machine that is off what `site restored` does to its data.
+func (r *fakeRuntime) tellOfImage(mark uint64) {
+	for _, name := range agent.PutBackTags(r.tags) {
+		r.tags[name] = mark
+	}
+}
+
+const olderCopy = "the disk of machine 0 has gone back to an older copy, so replica 0 may lack what it wrote since; "
+
+func TestAYoungImageIsNamedAfterAnOrderlyStop(t *testing.T) {
+	t.Parallel()
+	stop := func(s *rig) {
+		left, began := false, s.Now()
+		s.host(0).agent.Leave(func() { left = true })
+		s.await("the agent's leave", func() bool { return left })
+		equal(t, "whether the controllers' word ended the wait", s.Now()-began < 2*time.Second, true)
+	}
+	equal(t, "the losses", lossesAfterAnImage(t, stop, 0), olderCopy)
+
+	s := newSite(t, 1, 3)
+	s.install(stateful(1, 1))
+	stop(s)
+	s.powerCut()
+	s.startAll()
+	s.Run(time.Hour)
+	equal(t, "the losses with no image", s.losses(), "")
+}
+
+func TestAnAgentThatNobodyAnswersStillStops(t *testing.T) {
+	t.Parallel()
+	s, left := newSite(t, 1, 3), 0
+	s.install(stateful(1, 1))
+	for _, c := range s.controllers {
+		c.Pause()
+	}
+	s.host(0).agent.Leave(func() { left++ })
+	s.Run(3 * time.Second)
+	equal(t, "its leaves", left, 1)
+}
+
+func TestAnImageThatTheCrewTellsOfIsNamedOnce(t *testing.T) {
+	t.Parallel()
+	for _, forgets := range []bool{false, true} {
+		s, one := newSiteWith(t, 1, 1, 1-lan.Replicas), unhooked(stateful(1, 1))
+		s.install(one)
+		answer := answerAfter(s.report)
+		s.powerCut()
+		s.machines[0].tellOfImage(77)
+		if forgets {
+			s.controllers[0].wipe()
+		}
+		s.startAll()
+		if forgets {
+			s.await("a request for an epoch", func() bool { return s.epochRequest.Nonce != 0 })
+			answer.Nonce, answer.Floors = s.epochRequest.Nonce, []message.Floor{{App: web, Generation: 1, Reported: 1, Settled: 1, Good: &one}}
+			s.tell(message.KindEpoch, answer)
+			s.await("the new epoch", func() bool { return s.report.Epoch >= answer.Epoch })
+			s.deploy(one)
+		}
+		s.Run(time.Hour)
+		equal(t, "the replicas and losses", s.replicas()+s.losses(), "0=0 "+olderCopy)
+		equal(t, "the mark", s.machines[0].tags[agent.PutBackTags(s.machines[0].tags)[0]], 0)
+	}
+}
+
+func TestAnImageFromBeforeAnAppBecameStatefulIsNamedDuringItsProbation(t *testing.T) {
+	t.Parallel()
+	s, one, two := newSiteWith(t, 1, 1, 1-lan.Replicas), unhooked(stateless(1, 1)), unhooked(stateful(2, 1))
+	s.Run(time.Minute)
+	home := s.machines[0]
+	image := home.Disk().Snapshot()
+	s.install(one)
+	s.install(two)
+	answer := answerAfter(s.report)
+	s.powerCut()
+	home.Disk().Restore(image)
+	home.loseData()
+	clear(home.tags)
+	s.controllers[0].wipe()
+	s.startAll()
+	s.await("a request for an epoch", func() bool { return s.epochRequest.Nonce != 0 })
+	answer.Nonce, answer.Floors = s.epochRequest.Nonce, []message.Floor{{App: web, Generation: 2, Reported: 2, Settled: 2, Good: &one}}
+	s.tell(message.KindEpoch, answer)
+	s.await("the new epoch", func() bool { return s.report.Epoch >= answer.Epoch })
+	s.deploy(two)
+	s.Run(time.Hour)
+	equal(t, "the losses", s.losses(), "the cluster has rebuilt its record, and no machine in service has any data of replicas [0], so they start empty; ")
 }
 
 func TestLimitADiskThatGoesBackByAMinuteIsNamed(t *testing.T) {

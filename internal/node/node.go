@@ -52,6 +52,8 @@ type process struct {
 	// fail stops the node, from any goroutine.
 	fail    context.CancelCauseFunc
 	closers []io.Closer
+	// leave, if set, runs on the loop before an orderly stop.
+	leave func(done func())
 	// probes fill in a reading. They run on the loop.
 	probes []func(*reading)
 	// fleetProbe, if set, adds to the metrics what would take too long for a health check.
@@ -139,9 +141,15 @@ func stopsAnyProgram(err error) bool {
 	return agentprocess.Exhausted(err) || slices.ContainsFunc(causes, func(cause error) bool { return errors.Is(err, cause) })
 }
 
+// mostLeave ends a stop that waits for a loop which hangs.
+const mostLeave = 3 * time.Second
+
 func (p *process) run(ctx context.Context) (err error) {
-	running, fail := context.WithCancelCause(ctx)
+	running, fail := context.WithCancelCause(context.WithoutCancel(ctx))
 	p.fail = fail
+	end := func() { fail(context.Cause(ctx)) }
+	started := context.AfterFunc(ctx, end)
+	defer started()
 	defer func() {
 		fail(nil)
 		err = errors.Join(err, p.close())
@@ -151,6 +159,12 @@ func (p *process) run(ctx context.Context) (err error) {
 	}
 	p.log.Info("started", "version", program.Version())
 	p.upgrader.Started(p.loop)
+	if p.leave != nil && started() {
+		defer context.AfterFunc(ctx, func() {
+			time.AfterFunc(mostLeave, end)
+			p.loop.Post(func() { p.leave(end) })
+		})()
+	}
 	p.loop.Run(running)
 	if ctx.Err() == nil {
 		return context.Cause(running)

@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"os"
 
+	"lodestar/internal/cluster/agent/datatag"
 	"lodestar/internal/node/config"
 	"lodestar/internal/platform/disk/files"
 	"lodestar/internal/platform/exit"
@@ -12,7 +13,7 @@ import (
 )
 
 // Restored makes a cluster's stopped node forget what its disk says of the cluster, since that is an older
-// copy. It then starts as one with an empty disk does, but keeps its releases and its apps' data.
+// copy. It then starts as one with an empty disk does, but keeps its releases and its apps' data, which is marked as old.
 func Restored(node config.Node) error {
 	p := &process{Node: node}
 	// On a mounted image, a link or an absolute path may lead elsewhere. The image would then start with its old state.
@@ -30,7 +31,12 @@ func Restored(node config.Node) error {
 	defer lock.Close()
 	// A machine is a keeper too. Its old copy would outweigh any number of controllers that have forgotten.
 	if machine := node.AgentPart(); machine.Role == config.Agent {
-		if err := forgetKeeper(&process{Node: machine}); err != nil || node.Role == config.Agent {
+		part := &process{Node: machine}
+		// The record that could tell of the data's age is about to go.
+		if err := datatag.MarkPutBack(part.dataPath(appsDir)); err != nil {
+			return err
+		}
+		if err := forgetKeeper(part); err != nil || node.Role == config.Agent {
 			return err
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"lodestar/internal/cluster/agent/datatag"
 	"lodestar/internal/node/config"
 )
 
@@ -39,5 +40,35 @@ func TestRestoredMakesAMachinesKeeperForgetToo(t *testing.T) {
 		if _, err := os.Stat(slots); err != nil {
 			t.Errorf("%s has lost its slots: %v", name, err)
 		}
+	}
+}
+
+func TestRestoredMarksEachReplicasDataAsOld(t *testing.T) {
+	for name, node := range map[string]config.Node{"an agent": {Role: config.Agent}, "a controller's own": {Role: config.Controller, Agent: true}} {
+		node.Data = t.TempDir()
+		machine := node.AgentPart().Data
+		tags := filepath.Join(machine, "apps", "since")
+		err := errors.Join(os.MkdirAll(tags, 0o700), os.MkdirAll(filepath.Join(node.Data, "kv"), 0o700), os.WriteFile(filepath.Join(machine, "known"), nil, 0o600))
+		for _, tag := range []string{"web", "db", "db@replica"} {
+			err = errors.Join(err, os.Symlink(datatag.Encode(1), filepath.Join(tags, tag)))
+		}
+		if err := errors.Join(err, Restored(node)); err != nil {
+			t.Fatal(err)
+		}
+		if marked, _ := filepath.Glob(filepath.Join(tags, "*@putback")); len(marked) != 1 || filepath.Base(marked[0]) != "db@putback" {
+			t.Errorf("%s has marked %v", name, marked)
+		}
+	}
+}
+
+func TestTheManualsPathLeadsToAHostedAgentsApps(t *testing.T) {
+	node := config.Node{Role: config.Controller, Agent: true, Data: t.TempDir()}
+	machine := node.AgentPart().Data
+	err := errors.Join(linkApps(node.Data, machine), linkApps(node.Data, machine), os.MkdirAll(filepath.Join(machine, appsDir), 0o700))
+	if err := errors.Join(err, os.WriteFile(filepath.Join(node.Data, "apps", "backup"), nil, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := os.Stat(filepath.Join(machine, appsDir, "backup")); err != nil {
+		t.Error(err)
 	}
 }

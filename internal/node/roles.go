@@ -310,7 +310,7 @@ func (p *process) runAgent(ctx context.Context, seams agentSeams) error {
 		return err
 	}
 	owner := p.secrets.Owner
-	if parts.Tags, err = datatag.Open(p.loop, p.dataPath("apps"), fmt.Sprintf("%x %v %s", owner.Fleet, owner.Node, owner.Site)); err != nil {
+	if parts.Tags, err = datatag.Open(p.loop, p.dataPath(appsDir), fmt.Sprintf("%x %v %s", owner.Fleet, owner.Node, owner.Site)); err != nil {
 		return err
 	}
 	if err := p.checkOrigin(&parts); err != nil {
@@ -329,7 +329,7 @@ func (p *process) runAgent(ctx context.Context, seams agentSeams) error {
 	if err := followAddresses(ctx, func(addresses []string) { p.loop.Post(func() { a.SetAddresses(addresses) }) }); err != nil {
 		p.log.Warn("cannot follow this machine's addresses, so any host may answer a datagram for its apps", "error", err)
 	}
-	self.Cleared = a.Cleared
+	self.Cleared, p.outermost().leave = a.Cleared, a.Leave
 	p.probes = append(p.probes, func(r *reading) { r.addAgent(a) })
 	go footprint.ShrinkWhenIdle(ctx)
 	routes := http.NewServeMux()

@@ -454,6 +454,8 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [Two groups kept each other's room](two-groups-kept-each-others-room.md)
 
 ## Stateful replicas and their data
+- [The manual restored a backup to a folder that nothing read](backup-restored-where-nothing-looks.md)
+- [`site restored` hid that data was lost](site-restored-hides-lost-data.md)
 - [A replica whose machine was off while every other disk was lost started empty elsewhere](forgotten-home-is-guessed.md)
 - [An app that became stateful left its data during an agent's restart](home-chosen-while-its-machine-restarts.md)
 - [Stateful apps that began together took one machine](homes-chosen-together.md)

@@ -186,7 +186,8 @@ func (a *Agent) wall(d time.Duration) time.Duration { return loop.Wall(a.loop, d
 
 func (a *Agent) slot(app string) *slot {
 	if a.slots[app] == nil {
-		a.slots[app] = &slot{agent: a, app: app, stored: stored{KeepsTags: true}}
+		s := &slot{agent: a, app: app, stored: stored{KeepsTags: true}}
+		a.slots[app], s.odometer.slot = s, s
 	}
 	return a.slots[app]
 }

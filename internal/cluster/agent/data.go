@@ -69,7 +69,7 @@ func (s *slot) inspect(done func()) {
 			s.noteFiles(found, before.haveFiles())
 			s.noteRestoreDisks(before, found)
 			if s.current() {
-				s.noteMileage(s.Version)
+				s.odometer.note(s.Version)
 			}
 		}
 		s.data.ended = s.data.ended && !ended
@@ -171,7 +171,8 @@ func (s *slot) acceptFolder(name string, found Folder, ended bool) {
 func (s *slot) loadFolders(tags map[string]uint64) {
 	var foreign []string
 	s.data.had, foreign = readFolders(s.app, tags, s.ownerStamp())
-	s.data.doubt, s.odometer.synced = 0, order.Mileage(tags[mileageTag(s.app)])
+	s.data.doubt = 0
+	s.odometer.load(tags)
 	s.restore.take(restoreState(tags[restoreTag(s.app)]))
 	for _, name := range foreign {
 		s.tagFolder(name, usedFolder{})
@@ -221,6 +222,7 @@ func (s *slot) retag(replica int, generation uint64) {
 	s.tagReplica(replica)
 	s.forgetFolders()
 	s.overruleRestore()
+	s.odometer.forgetPutBack()
 	s.data.doubt = 0
 }
 

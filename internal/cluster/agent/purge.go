@@ -127,7 +127,7 @@ func (s *slot) purgeIn(runtimes []spec.Runtime) {
 func (s *slot) endPurge() {
 	s.tagReplica(0)
 	s.forgetFolders()
-	s.forgetMileage()
+	s.odometer.forget()
 	s.setRestoreTag(0)
 	s.data.doubt, s.data.emptied = 0, 0
 	s.agent.config.Tags.Set(s.app, 0)

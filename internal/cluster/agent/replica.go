@@ -80,6 +80,7 @@ func (s *slot) stepAside() {
 				s.tagReplica(order.SetAside) // its age stays, for a purge to find it by
 			}
 			s.restore.hasFiles, s.aside = false, nil
+			s.odometer.forgetPutBack()
 			s.noteCleared()
 			return
 		}

@@ -215,6 +215,7 @@ func (s *slot) status() order.Slot {
 	if !s.Purge {
 		status.DataSince, status.Replica, status.Used = s.DataSince, s.replica, s.Used
 		status.Doubt, status.Emptied, status.Mileage = s.data.doubt, s.data.emptied, s.odometer.synced
+		status.PutBack, status.Leaving = s.odometer.putBack, s.odometer.isLast()
 		status.Earlier = s.data.earlier && s.data.doubt == order.Gone
 	}
 	if s.data.inspected {
@@ -343,6 +344,9 @@ func (s *slot) obey(o order.Order) {
 	}
 	if o.Retag != 0 {
 		s.retag(o.Retag, o.Generation)
+	}
+	if o.Noted != 0 {
+		s.odometer.noted(o.Noted)
 	}
 	if o.Abandon > s.Abandon || o.CallOff > s.CallOff {
 		s.Abandon, s.CallOff, s.edited = max(o.Abandon, s.Abandon), max(o.CallOff, s.CallOff), true
@@ -503,7 +507,7 @@ func (s *slot) startInstance(generation uint64) {
 func (s *slot) describe(generation uint64, version *order.Version, granted map[string]string) Instance {
 	s.tag(generation)
 	s.claimData(version, granted)
-	s.noteMileage(version)
+	s.odometer.note(version)
 	return s.instanceOf(generation, version, granted)
 }
 

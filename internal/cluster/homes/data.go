@@ -1,6 +1,7 @@
 package homes
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -119,11 +120,27 @@ func (v View) Mileage() (next known.Homes, losses []message.Loss, changed bool) 
 		}
 		next.Mileage[replica], changed = now, true
 		if now.Misses(seen) {
-			text := fmt.Sprintf("the disk of machine %d has gone back to an older copy, so replica %d may lack what it wrote since", home, replica)
-			losses = append(losses, message.Loss{Kind: message.LostData, App: v.App, Text: text, Occasion: uint64(seen)})
+			losses = append(losses, v.olderCopy(replica, cmp.Or(v.machine(home).PutBack, uint64(seen))))
 		}
 	}
 	return next, losses, changed
+}
+
+func (v View) olderCopy(replica int, occasion uint64) message.Loss {
+	text := fmt.Sprintf("the disk of machine %d has gone back to an older copy, so replica %d may lack what it wrote since", v.Value.Homes.Of(replica), replica)
+	return message.Loss{Kind: message.LostData, App: v.App, Text: text, Occasion: occasion}
+}
+
+// Awaits gives the order.Order.Noted that a machine waits for, or 0. It is due once Mileage has no news, and Losses are recorded.
+func (v View) Awaits(machine int) uint64 {
+	m, replica := v.machine(machine), slices.Index(v.homes(), machine)
+	switch {
+	case m.PutBack != 0 && replica >= 0 && v.intact(replica):
+		return m.PutBack
+	case m.Leaving && m.Present:
+		return uint64(m.Mileage)
+	}
+	return 0
 }
 
 // Outdated lists the machines whose data a replica has left, and has replaced at its home. Unless
@@ -142,6 +159,9 @@ func (v View) Losses() (losses []message.Loss) {
 		if m := v.machine(home); m.Emptied != 0 && v.intact(replica) {
 			text := fmt.Sprintf("replica %d found its data directory on machine %d empty, though it had held files", replica, home)
 			losses = append(losses, message.Loss{Kind: message.LostData, App: v.App, Text: text, Occasion: m.Emptied})
+		}
+		if m := v.machine(home); m.PutBack != 0 && v.intact(replica) {
+			losses = append(losses, v.olderCopy(replica, m.PutBack))
 		}
 	}
 	// Only after an override can a home have been chosen without hearing a machine that is not retired.

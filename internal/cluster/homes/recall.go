@@ -152,8 +152,9 @@ func (v View) lost(found known.Homes) (losses []message.Loss) {
 		tell("the only data of stopped replica %d, on machine %d, may be an older copy; if `replicas` is raised, it waits for `data adopt` or `data discard`", replica, index)
 	}
 	count := replicasOf(cmp.Or(v.Good, v.Target))
-	// A later generation than Good may have run, unknown to the ground, on a disk that is gone.
-	if v.Value.LastVerdict().Proven < v.Value.Floor.Generation && slices.ContainsFunc(v.Machines, v.lostDisk) {
+	// A later generation than Good may have run, unknown to the ground, on a disk that is gone, or has gone back.
+	mayLack := slices.ContainsFunc(v.Machines, v.lostDisk) || slices.ContainsFunc(v.Machines, v.mayBeImage)
+	if v.Value.LastVerdict().Proven < v.Value.Floor.Generation && mayLack {
 		count = max(count, replicasOf(v.Target))
 	}
 	// The intent of a generation that the ground saw settle may not have come again yet.

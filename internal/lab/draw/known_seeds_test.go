@@ -15,7 +15,6 @@ func TestKnownBugTheOpenSeedsKeepThePromises(t *testing.T) {
 	t.Parallel()
 	for _, seed := range []string{
 		"7836",     // the ground drops a request that was signed before its site heard of its new key
-		"73500139", // a lone computer is wiped and put back at once, and no report is seen to say that its data is lost
 		"77001506", // a box's newest crate is on none of its site's computers
 		"84700054", // after a declaration, an app that had settled is down for one more round trip, until its intent is sent again
 	} {

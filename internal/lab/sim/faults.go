@@ -134,6 +134,7 @@ func (n *node) Wipe()                    { n.host.Disk().Wipe() }
 func (n *node) Restored() {
 	n.host.Disk().Erase(world.StateVolume)
 	n.host.Disk().Erase(knownVolume)
+	n.putBack = true
 }
 
 func (n *node) SetSyncTime(each time.Duration) { n.host.Disk().SetSyncTime(each) }

@@ -79,6 +79,7 @@ type node struct {
 	custody    *custody.Node
 	ring       *keys.Ring
 	tap        *tap
+	putBack    bool // until its agent has next started
 	ground     *ground.Ground
 	seating    *seating.Member
 	controller *cluster.Controller
@@ -289,6 +290,13 @@ func (r *run) addMachines(cluster string, first, end int) {
 func (r *run) bootAgent(n *node, p *world.Process, config agent.Config) (err error) {
 	apps := n.runtime
 	apps.attach(p, n.depot)
+	if n.putBack {
+		tags, _ := apps.All()
+		for _, name := range agent.PutBackTags(tags) {
+			apps.Set(name, uint64(p.Now().UnixNano()))
+		}
+		n.putBack = false
+	}
 	if r.scenario.Samples {
 		config.Measure = newGauge(p, lan.Machine(apps.machine).String()).read
 	}

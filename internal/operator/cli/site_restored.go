@@ -29,6 +29,9 @@ func newSiteRestored(term *terminal) *cobra.Command {
 				return err
 			}
 			fmt.Fprintf(term.err, "%s has forgotten what it had done, and has kept its releases and its apps' data. Start it now.\n", settings.Target())
+			if settings.AgentPart().Role == config.Agent {
+				fmt.Fprintln(term.err, "The alert data-lost will name each stateful replica that goes on with that older data.")
+			}
 			if settings.Alone() && settings.Role == config.Controller {
 				fmt.Fprintln(term.err, "It starts no app or hook until the ground has answered.")
 			}

@@ -12,6 +12,7 @@ import (
 	"io"
 	"io/fs"
 	"maps"
+	"math/rand/v2"
 	"net/url"
 	"os"
 	"path/filepath"
@@ -63,8 +64,27 @@ type Dir struct {
 
 // Open uses the directory that holds data/APP. cluster tells this one from any other, of any fleet.
 func Open(l loop.Loop, dir, cluster string) (*Dir, error) {
-	d := &Dir{loop: l, cluster: cluster, dir: dir, tags: filepath.Join(dir, "since"), data: filepath.Join(dir, "data")}
+	d := at(dir)
+	d.loop, d.cluster = l, cluster
 	return d, os.MkdirAll(d.tags, 0o700)
+}
+
+func at(dir string) *Dir {
+	return &Dir{dir: dir, tags: filepath.Join(dir, "since"), data: filepath.Join(dir, "data")}
+}
+
+// MarkPutBack tags each replica's data in a stopped agent's directory as an older copy.
+func MarkPutBack(dir string) error {
+	d := at(dir)
+	tags, err := d.links()
+	names, mark := agent.PutBackTags(tags), rand.Uint64()|1
+	if err != nil || len(names) == 0 {
+		return err
+	}
+	for _, name := range names {
+		err = errors.Join(err, d.link(name, mark))
+	}
+	return errors.Join(err, files.SyncDir(d.tags))
 }
 
 // All maps each app that has data or a tag to its tag, or to 0 if that is missing.
