@@ -6,7 +6,7 @@
 
 **Fix.** `AddNew` returns a list of the caller's own. For the whole kind, a sweep verifies each manifest against its id after marking by it, and frees nothing if one has changed; that one is then read afresh. A commit verifies it too. In tests, each use of the shared copy does.
 
-**A ground that 4.0 has harmed** finds the missing chunks in the audit at its start, and copies them from another replica. If none has them, `release-gone` now names the release, and a deploy or `send-ahead` uploads it again. A site refuses a patch that was made from a harmed manifest, and is sent another. Backups and mirrors check a manifest's hash, so they took none that was harmed.
+**A ground that 4.0 has harmed** finds the missing chunks in the audit at its start, and copies them from another replica. If none has them, `release-gone` now names the release, and a deploy uploads it again. A site refuses a patch that was made from a harmed manifest, and is sent another. Backups and mirrors check a manifest's hash, so they took none that was harmed. Each of these but the last was replayed on real processes, from 4.0 to this release.
 
 **Cost.** A sweep hashes each manifest once more, and a forecast copies the lists of chunks that it samples.
 

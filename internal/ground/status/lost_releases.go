@@ -24,8 +24,7 @@ func (v View) lostReleaseAlerts() (alerts []api.Alert) {
 			}
 		}
 		if len(names) > 0 {
-			text := fmt.Sprintf("no replica of the ground has all of release %s, so no site can be sent it; "+
-				"deploy its artifact again, or only upload it with `lodestar send-ahead`", strings.Join(names, ", or of "))
+			text := fmt.Sprintf("no replica of the ground has all of release %s, so no site can be sent it; deploy its artifact again", strings.Join(names, ", or of "))
 			alerts = append(alerts, api.Alert{Kind: api.ReleaseGone, Subject: app.Name, App: app.Name, Since: v.now, Message: text, Gist: text})
 		}
 	}
