@@ -73,15 +73,16 @@ func (c *Controller) trackHomes(a *tracked) bool {
 		c.recordLosses(losses)
 		c.recordHomes(a, used)
 	} else {
-		c.recordLosses(view.Losses())
+		losses := view.Losses()
+		c.recordLosses(losses)
 		for _, machine := range view.Outdated() {
 			c.orderIfHomesStand(a, a.Slots[machine], order.Order{Retag: order.Stale})
 		}
-		for _, home := range a.Known.Homes.Machines {
-			if s, mark := a.Slots[home], view.Awaits(home); mark != 0 && s.Acknowledged() {
-				told := known.Site{Losses: c.keeper.Site().Losses.With(view.Losses()...)}
+		for index, m := range view.Machines {
+			if s, mark := a.Slots[index], m.Awaits(losses); mark != 0 && s.Acknowledged() {
+				told := known.Site{Losses: c.keeper.Site().Losses.With(losses...)}
 				c.keeper.Record(known.Value{Site: &told}, func() {
-					if c.office.Established && a.Slots[home] == s && c.atHand(home) && s.Acknowledged() {
+					if c.office.Established && a.Slots[index] == s && c.atHand(index) && s.Acknowledged() {
 						c.order(a, s, order.Order{Noted: mark})
 					}
 				})

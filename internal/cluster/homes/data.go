@@ -120,22 +120,21 @@ func (v View) Mileage() (next known.Homes, losses []message.Loss, changed bool) 
 		}
 		next.Mileage[replica], changed = now, true
 		if now.Misses(seen) {
-			losses = append(losses, v.olderCopy(replica, cmp.Or(v.machine(home).PutBack, uint64(seen))))
+			losses = append(losses, olderCopy(v.App, replica, home, cmp.Or(v.machine(home).PutBack, uint64(seen))))
 		}
 	}
 	return next, losses, changed
 }
 
-func (v View) olderCopy(replica int, occasion uint64) message.Loss {
-	text := fmt.Sprintf("the disk of machine %d has gone back to an older copy, so replica %d may lack what it wrote since", v.Value.Homes.Of(replica), replica)
-	return message.Loss{Kind: message.LostData, App: v.App, Text: text, Occasion: occasion}
+func olderCopy(app string, replica, home int, occasion uint64) message.Loss {
+	text := fmt.Sprintf("the disk of machine %d has gone back to an older copy, so replica %d may lack what it wrote since", home, replica)
+	return message.Loss{Kind: message.LostData, App: app, Text: text, Occasion: occasion}
 }
 
-// Awaits gives the order.Order.Noted that a machine waits for, or 0. It is due once Mileage has no news, and Losses are recorded.
-func (v View) Awaits(machine int) uint64 {
-	m, replica := v.machine(machine), slices.Index(v.homes(), machine)
+// Awaits gives the order.Order.Noted that the machine waits for, or 0. It is due once View.Mileage has no news, and View.Losses are recorded.
+func (m Machine) Awaits(losses []message.Loss) uint64 {
 	switch {
-	case m.PutBack != 0 && replica >= 0 && v.intact(replica):
+	case m.PutBack != 0 && slices.ContainsFunc(losses, func(loss message.Loss) bool { return loss.Occasion == m.PutBack }):
 		return m.PutBack
 	case m.Leaving && m.Present:
 		return uint64(m.Mileage)
@@ -161,7 +160,7 @@ func (v View) Losses() (losses []message.Loss) {
 			losses = append(losses, message.Loss{Kind: message.LostData, App: v.App, Text: text, Occasion: m.Emptied})
 		}
 		if m := v.machine(home); m.PutBack != 0 && v.intact(replica) {
-			losses = append(losses, v.olderCopy(replica, m.PutBack))
+			losses = append(losses, olderCopy(v.App, replica, home, m.PutBack))
 		}
 	}
 	// Only after an override can a home have been chosen without hearing a machine that is not retired.
