@@ -130,6 +130,7 @@ To learn the design, begin with [custody](custody-by-state.md), [scheduling](sch
 - [One function says what runs where](one-plan.md)
 - [When a release counts as good, and how fast it returns](good-releases.md)
 - [When a rollout gives way](displacing-rollouts.md)
+- [When an instance may stop](when-an-instance-may-stop.md)
 - [Adding machines to a running cluster](adding-machines.md)
 - [Spreading a release through a cluster](spreading.md)
 - [An agent in one large binary](agent-footprint.md)

@@ -111,6 +111,8 @@ type member struct {
 	watcher        func()
 	// room is how many releases fit, or 0 for any number.
 	room int
+	// lag is how much longer than usual a fetch takes.
+	lag time.Duration
 }
 
 func (m *member) wipe() {
@@ -152,7 +154,7 @@ func (m *member) Damaged() (damage []message.Damage) {
 }
 
 func (m *member) Fetch(release digest.Sum, done func(error)) {
-	m.Process().After(200*time.Millisecond, func() {
+	m.Process().After(200*time.Millisecond+m.lag, func() {
 		switch {
 		case m.hung:
 		case m.full, m.room > 0 && len(m.whole) >= m.room:

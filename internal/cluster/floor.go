@@ -7,6 +7,7 @@ import (
 	"lodestar/internal/cluster/app"
 	"lodestar/internal/cluster/known"
 	"lodestar/internal/cluster/place"
+	"lodestar/internal/content/digest"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 )
@@ -39,7 +40,7 @@ func (c *Controller) stopLeftovers(a *tracked, slots []*place.Slot) {
 	for _, s := range slots {
 		unwanted := slices.ContainsFunc(planned, func(m place.Move) bool { return m.Machine == s.Machine && m.Action == place.Stop })
 		ended := unwanted && s.Generation <= r.Generation && s.Version != app.IDOf(r.Target())
-		replaced := missedReplacement(r, s) && !c.controls.holds(a.Name)
+		replaced := missedReplacement(r, s) && !c.controls.holds(a.Name) && !awaitsReplacement(r, s, slots, c.config.Depot.Has)
 		if (ended || replaced) && !s.Watched {
 			c.move(a, []place.Move{{Machine: s.Machine, Action: place.Stop}})
 		}
@@ -54,6 +55,14 @@ func missedReplacement(r *app.Record, s *place.Slot) bool {
 	}
 	reverted := r.Phase == app.Failed && s.Generation <= r.Generation
 	return (s.Generation < r.Proven || reverted) && known.Lineage(s.Detail) != known.Lineage(r.Good)
+}
+
+// awaitsReplacement reports whether such a slot is all that serves, and the site has yet to get the good
+// release. The app would be down for a whole transfer. A release that has failed, or was rolled back, is not kept.
+func awaitsReplacement(r *app.Record, s *place.Slot, slots []*place.Slot, has func(digest.Sum) bool) bool {
+	undone := r.Phase == app.Failed && s.Version == app.IDOf(r.Version) || r.Rollback && r.Proven == r.Generation
+	standsIn := func(other *place.Slot) bool { return other.Up() && !missedReplacement(r, other) }
+	return s.Up() && !undone && !has(r.Good.Release) && !slices.ContainsFunc(slots, standsIn)
 }
 
 func belowFloor(r *app.Record) string {

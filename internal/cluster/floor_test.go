@@ -61,6 +61,25 @@ func TestAnInstanceThatMissedItsReplacementStopsBelowAFloor(t *testing.T) {
 	s.expectRunning("3")
 }
 
+func TestTheLastInstanceBelowAFloorWaitsForItsReplacementsRelease(t *testing.T) {
+	t.Parallel()
+	s, good := smallSite(t, 1, 2), unhooked(stateless(3, 2))
+	s.install(unhooked(stateless(2, 2)))
+	s.machines[1].Kill()
+	s.install(good)
+	s.machines[0].powerOff()
+	clear(s.machines[0].whole)
+	s.machines[0].Host.Start()
+	s.machines[1].Host.Start()
+	s.forgetUnder(message.Floor{App: web, Generation: 3, Reported: 3, Settled: 3, Good: &good})
+	s.send(good)
+	s.Run(time.Hour)
+	s.expectRunning("2")
+	s.build(good.Release)
+	s.Run(time.Hour)
+	s.expectRunning("3 3")
+}
+
 func TestAStoppedReplicasOlderDataIsNamedAndWaitsForADecision(t *testing.T) {
 	t.Parallel()
 	for _, action := range []message.Action{message.Adopt, message.Discard} {

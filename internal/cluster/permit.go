@@ -34,7 +34,7 @@ func (c *Controller) permitStart(a *tracked, s *place.Slot) {
 		}
 		value := c.keeper.App(a.Name)
 		offer := func(version *order.Version) (*order.Version, bool) {
-			if version != nil && !c.view(a).MayOffer(version, s.Machine) {
+			if version != nil && (!c.view(a).MayOffer(version, s.Machine) || s.LosesStandIn(version)) {
 				return nil, false
 			}
 			return version, true
@@ -102,6 +102,7 @@ func (c *Controller) permit(a *tracked, s *place.Slot, ask uint64, answered *uin
 		default:
 			permit := order.Permit{App: a.Name, Ask: ask, Generation: may.Generation, Purge: may.Purge, Kept: true, Rollback: value.Begun.Rollback}
 			permit.Reverts = value.Failed() && version.ID == app.IDOf(may.Good)
+			permit.Hurried = s.HasStandIn() && a.GoesBack(c.present(a))
 			c.grant(a, s, permit, version, value)
 		}
 	})

@@ -429,6 +429,8 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A reverted app stays down on a site that is reinstalled from 3.0](a-reverted-app-stays-down-on-a-reinstalled-site.md)
 
 ## Placement, drains and retirements
+- [A deploy, a surge, a drain or a revert stopped the instances that served](last-good-instance-is-stopped.md)
+- [After a loss of disks, the only instance was stopped before its replacement had arrived](last-instance-stops-below-a-floor.md)
 - [A drain answered "done" while an instance stayed](drain-names-nothing-that-stays.md)
 - [A drain was called done while a hook or a job ran](drain-overlooks-a-hook.md)
 - [A drain stopped the only good instance too soon](drain-stops-before-the-proof.md)

@@ -474,7 +474,7 @@ func (s *slot) permit(controller int, permit order.Permit) {
 		s.launch = nil
 	case v == granted:
 		s.granted, s.rollback, s.reverts, s.OrderedBy = permit.Env, permit.Rollback, permit.Reverts, max(permit.Generation, s.OrderedBy)
-		s.former = permit.Earlier
+		s.former, s.trial.hurried = permit.Earlier, permit.Hurried
 		s.startInstance(max(permit.Generation, s.Generation))
 	case v == expired:
 		s.launch = nil

@@ -50,14 +50,18 @@ func (s *slot) stepSurge() {
 		s.setOutgoing(in)
 		s.instance = nil
 	}
-	if standIn := s.standIn(); standIn != nil && (s.relieves() || s.Purge || !order.Overlaps(standIn.version, s.Version)) {
+	isProven := s.current() && s.instance.phase == order.Proven
+	if standIn := s.standIn(); standIn != nil && (isProven || s.Purge || !order.Overlaps(standIn.version, s.Version)) {
 		standIn.stop(true)
 	}
 }
 
-// relieves reports whether the slot's own instance can serve alone. A release that is being undone is not kept for a long proof.
-func (s *slot) relieves() bool {
-	return s.current() && (s.instance.phase == order.Proven || s.instance.phase == order.Healthy && (s.rollback || s.reverts))
+// relieve follows a brief proof. A release that is being undone is not kept for a long one.
+func (s *slot) relieve() {
+	if standIn := s.standIn(); standIn != nil && s.current() && !s.instance.ending {
+		standIn.stop(true)
+		s.changed()
+	}
 }
 
 // setOutgoing makes an instance the stand-in, unless it cannot serve, or a proven one already does.

@@ -24,7 +24,10 @@ const (
 // trial is the record of a slot's version on this machine.
 type trial struct {
 	deadline, proof loop.Timer
-	overdue         bool
+	// relief ends the stand-in before the proof, if the permit was hurried.
+	relief  loop.Timer
+	hurried bool
+	overdue bool
 	// blind is set while the instance cannot be checked, and the deadline stands still.
 	// It had run for spent before it was last set going, at resumed.
 	blind          bool
@@ -51,6 +54,7 @@ type trial struct {
 func (t *trial) end() {
 	stop(&t.deadline)
 	stop(&t.proof)
+	stop(&t.relief)
 	t.blind, t.spent = false, 0
 }
 
@@ -126,6 +130,7 @@ func (s *slot) judge() {
 	switch s.instance.phase {
 	case order.Unhealthy:
 		stop(&t.proof)
+		stop(&t.relief)
 		if t.blind {
 			t.standStill(s.agent.limit(rollout.Deadline))
 			return
@@ -145,6 +150,9 @@ func (s *slot) judge() {
 	case order.Healthy:
 		if t.proof == nil && !t.lasted && !s.instance.ending {
 			s.agent.awake(&t.proof, time.Duration(rollout.MinHealthy), s.last)
+		}
+		if t.hurried && t.relief == nil && s.standIn() != nil {
+			s.agent.awake(&t.relief, order.BriefProof, s.relieve)
 		}
 	case order.Idle, order.Proven:
 	}
@@ -203,6 +211,7 @@ func (s *slot) judgeAfresh() {
 	was := s.trial
 	s.restore.failures = 0
 	stop(&was.deadline)
+	stop(&was.relief)
 	stop(&s.rest)
 	s.trial = trial{proof: was.proof, checked: was.checked, lasted: was.lasted, proved: was.proved, problem: was.problem, refusal: was.refusal, blind: was.blind, round: was.round + 1}
 	if !s.current() {

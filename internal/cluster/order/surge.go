@@ -1,6 +1,13 @@
 package order
 
-import "lodestar/internal/content/digest"
+import (
+	"time"
+
+	"lodestar/internal/content/digest"
+)
+
+// BriefProof takes the place of a longer minHealthy for a version that has served, and is being gone back to.
+const BriefProof = 10 * time.Second
 
 // Outgoing is a healthy instance that goes on serving until the slot's version can take its place.
 type Outgoing struct {

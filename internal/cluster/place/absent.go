@@ -50,6 +50,47 @@ func (v *View) awaited(version *order.Version, slots []*Slot) int {
 	return min(missing, v.instancesAway())
 }
 
+// replicasOf counts every machine of the site for a version that runs on each.
+func (s *Site) replicasOf(version *order.Version) int {
+	if version.Spec.Replicas == spec.All {
+		return s.Size
+	}
+	return int(version.Spec.Replicas)
+}
+
+// expected counts the machines that may be rebooting, and could then take a version.
+func (d *draft) expected(version *order.Version, counts func(machine int) bool) (machines int) {
+	for machine := range d.Machines {
+		machines += oneIf(d.mayBeRebooting(machine) && counts(machine) && (!d.Machines[machine].Told || d.Eligible(version, machine)))
+	}
+	return machines
+}
+
+// unreplaced counts the replicas of a stateless target that went with their machines a moment ago, and for
+// which no other machine is free. A rollback is urgent, and waits only as long as an agent takes to restart.
+func (d *draft) unreplaced(target *order.Version, seats []*Slot) int {
+	lacking := d.replicasOf(target) - len(seats)
+	if lacking <= 0 || target.Spec.Stateful || target.Spec.Runtime == spec.Self {
+		return 0
+	}
+	isUrgent := d.Record.Rollback && d.Record.Phase == app.Rolling
+	return min(lacking, d.expected(target, func(machine int) bool {
+		m := &d.Machines[machine]
+		return (!m.Heard || d.slot(machine).occupied()) && (!isUrgent || !d.passed(m.Since, d.wall(Hiccup)))
+	}))
+}
+
+// enough is how many of a version must serve before an extra instance goes. That a
+// machine is rebooting does not mean that none can take the place of a drained one.
+func (d *draft) enough(version *order.Version, seats []*Slot) int {
+	if version == nil || !d.Record.SeeksMachines() || version.Spec.Stateful || len(seats) >= d.replicasOf(version) {
+		return len(seats)
+	}
+	expected, awaited := d.expected(version, func(int) bool { return true }), d.awaited(version, d.slots)
+	enough := min(d.replicasOf(version), len(seats)+expected) - awaited
+	return max(len(seats), enough, min(1, expected))
+}
+
 // restarting counts the agents that have lately left with an unproven instance of a
 // version. Taken for lost, each would hand its turn to the next machine, so all would
 // try a broken version, or the rollout would end without it.

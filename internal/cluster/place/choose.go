@@ -46,7 +46,7 @@ const (
 
 func (v *View) suitability(s *Slot, version *order.Version) int {
 	switch {
-	case s.proves(version):
+	case s.proves(version), s.Outgoing.Version == version.ID:
 		return provenThere
 	case s.Unfit == version.ID && s.Phase < order.Healthy:
 		return shunned

@@ -24,14 +24,14 @@ func (d *draft) fallBack() {
 	}
 	seats, _ := d.chooseSeats(good, d.slots)
 	if !slices.Contains(d.Waiting, good) && d.worthHealing() {
-		d.Fallback, d.healing, d.Budget.Enough = good, len(seats) > 0, len(seats)
+		d.Fallback, d.healing, d.Budget.Enough = good, len(seats) > 0, d.enough(good, seats)
 	}
 	vacancies := d.vacancies(good, len(seats))
 	for _, s := range seats {
 		starting := s.Version == d.target.ID && d.pace == paused
 		switch {
 		case d.taken(s):
-		case s.Version == good.ID || s.Up() || starting:
+		case s.Version == good.ID || s.Up() || s.LosesStandIn(good) || starting:
 			d.place(s).Run = s.version()
 		case d.Fallback == nil:
 		case s.occupied():

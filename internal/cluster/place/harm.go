@@ -6,7 +6,6 @@ import (
 
 	"lodestar/internal/cluster/app"
 	"lodestar/internal/cluster/order"
-	"lodestar/internal/protocol/spec"
 )
 
 // A release may bring down each machine that it gets, which no agent can report.
@@ -63,11 +62,7 @@ func (v *View) lostInService() []int {
 
 // batch is how many machines may try a version together.
 func (v *View) batch(version *order.Version) int {
-	replicas := v.Size
-	if version.Spec.Replicas != spec.All {
-		replicas = min(replicas, int(version.Spec.Replicas))
-	}
-	return version.Spec.Rollout.Batch(replicas)
+	return version.Spec.Rollout.Batch(min(v.Size, v.replicasOf(version)))
 }
 
 // suspected reports whether the rollout's version may be what brought machines down during

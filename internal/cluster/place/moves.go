@@ -16,8 +16,7 @@ type Place struct {
 	Next *order.Version
 	// Extra marks an instance that is wanted only until the others serve.
 	Extra bool
-	// Serves is true if what the machine has now counts as available.
-	Serves bool
+	Stake
 	// Adopt asks that an instance which stays be put under the generation's number.
 	Adopt bool
 }
@@ -66,7 +65,7 @@ func Moves(have []*Slot, want []Place, budget Budget) []Move {
 	slots, wanted, empty := make([]*Slot, machines), make([]bool, machines), &Slot{}
 	for _, p := range want {
 		wanted[p.Machine] = p.Run != nil
-		m.serving += oneIf(p.Run != nil && p.Serves)
+		m.available.add(p.Stake, oneIf(p.Run != nil))
 	}
 	for _, s := range have {
 		if s.occupied() && !wanted[s.Machine] {
@@ -83,9 +82,10 @@ func Moves(have []*Slot, want []Place, budget Budget) []Move {
 		m.run(cmp.Or(slots[p.Machine], empty), p)
 	}
 	for _, p := range slices.Backward(extras) {
-		if without := m.serving - oneIf(p.Serves); without >= budget.Enough {
+		if m.takes(p.Stake, budget.Enough) {
 			m.add(p.Machine, Stop, nil)
-			m.serving = without
+		} else if slots[p.Machine].Version != p.Run.ID {
+			m.add(p.Machine, Run, p.Run)
 		}
 	}
 	return m.moves
@@ -93,9 +93,16 @@ func Moves(have []*Slot, want []Place, budget Budget) []Move {
 
 // mover gathers moves, and counts what would serve after them.
 type mover struct {
-	budget  Budget
-	serving int
-	moves   []Move
+	budget    Budget
+	available availability
+	moves     []Move
+}
+
+// takes counts a machine out, if enough others serve without it.
+func (m *mover) takes(s Stake, least int) bool {
+	spared := m.available.spares(s, least)
+	m.available.add(s, -oneIf(spared))
+	return spared
 }
 
 func (m *mover) add(machine int, action Action, version *order.Version) {
@@ -114,11 +121,11 @@ func (m *mover) run(s *Slot, p Place) {
 		if p.Adopt {
 			m.add(p.Machine, Run, p.Run)
 		}
-	case !s.Up():
+	case !s.Up() && !s.LosesStandIn(p.Run), s.Outgoing.Version == p.Run.ID:
 		m.add(p.Machine, Run, p.Run)
-	case s.has(p.Run) && m.serving > m.budget.Available:
+		m.available.add(p.Stake, -1) // it has its turn
+	case s.has(p.Run) && m.takes(p.Stake, m.budget.Available):
 		m.add(p.Machine, Replace, p.Run)
-		m.serving--
 	default:
 		next = p.Run
 	}

@@ -40,12 +40,18 @@ func (d *draft) placeOthers() {
 		default:
 			fate = d.fateMeanwhile(s, staying)
 		}
+		if fate == stops && s.HasStandIn() { // that verdict was on its own version
+			fate = extra
+		}
 		if fate == stays {
 			staying = append(staying, s)
 		}
 		if fate != stops {
 			p := d.place(s)
 			p.Run, p.Extra = s.version(), fate == extra
+			if p.Extra && s.HasStandIn() && s.Outgoing.Version == app.IDOf(d.target) {
+				p.Run = d.target // nothing starts, and the failed successor gets no more connections
+			}
 		}
 	}
 }
@@ -92,9 +98,9 @@ func (d *draft) leftVersions() []*order.Version {
 }
 
 // isOf reports whether a slot has one of some versions, whether or not a restart or new files have reached it.
-func (d *draft) isOf(s *Slot, versions ...*order.Version) bool {
-	return s.Detail != nil && slices.ContainsFunc(versions, func(v *order.Version) bool {
-		return d.Known.Alike(s.Detail, v)
+func (a *App) isOf(s *Slot, versions ...*order.Version) bool {
+	return s.Detail != nil && slices.ContainsFunc(versions, func(version *order.Version) bool {
+		return a.Known.Alike(s.Detail, version)
 	})
 }
 
@@ -109,8 +115,8 @@ func (d *draft) fateOnceDecided(s *Slot) fate {
 	}
 	clashes := app.RunsInKubernetes(s.Detail) || s.Detail.Spec.Stateful && d.target.Spec.Stateful
 	// A drain is how an operator ends a failed release that nothing can replace.
-	drained := d.Excused(s.Machine) && !d.isOf(s, d.target)
-	obsolete := !d.isOf(s, d.target, d.Record.Version) && !d.isOf(s, d.left...)
+	drained := d.Excused(s.Machine) && !d.isOf(s, d.target) && d.Record.Phase != app.Rolling && (!s.proven() || d.revertBlocked())
+	obsolete := !d.isOf(s, d.target, d.Record.Version, app.Serving(d.Record)) && !d.isOf(s, d.left...)
 	if clashes || drained || s.Failure != nil || obsolete {
 		return stops
 	}
@@ -126,11 +132,11 @@ func (d *draft) fateMeanwhile(s *Slot, staying []*Slot) fate {
 		madeUpFor = d.pace != paused || d.Record.Phase != app.Held && !d.mayPlace(d.target, s.Machine)
 	}
 	// The order may have been given just before the generation's hook was claimed.
-	yetToStart := !own && !s.Ran && (s.Newcomer || !s.HasData())
+	yetToStart := !own && !s.Ran && !s.HasStandIn() && (s.Newcomer || !s.HasData())
 	if yetToStart && d.barsOldCode() {
 		return stops
 	}
-	if replaced := d.replaced(s, staying); !s.Up() && (madeUpFor || replaced) {
+	if replaced := d.replaced(s, staying); !s.mayServe() && (madeUpFor || replaced) {
 		return stops
 	} else if replaced {
 		return extra

@@ -24,7 +24,12 @@ func (d *draft) onlyTakesTurns() bool {
 		return false
 	}
 	for _, p := range d.Places {
-		if p.Run != d.target || p.Extra || p.Adopt || d.Slots[p.Machine] == nil {
+		s := d.Slots[p.Machine]
+		if p.Run != d.target || p.Extra || p.Adopt || s == nil {
+			return false
+		}
+		// A round tells no proven instance from another.
+		if s.Version != d.target.ID && (p.Serves != p.Proven || s.HasStandIn()) {
 			return false
 		}
 	}
@@ -67,19 +72,19 @@ func (r *Round) Hear(s *Slot) bool {
 // Moves is as the function, given the slots that were heard of since. next is as Next has it.
 // ok is false at the round's end, and if a machine is not ready for its turn.
 func (r *Round) Moves(heard []*Slot) (moves []Move, next []*Slot, ok bool) {
-	m := mover{budget: r.budget, serving: r.serving}
+	m := mover{budget: r.budget, available: availability{r.serving, r.serving}}
 	for _, s := range heard {
 		if s.Version == r.target.ID {
 			m.run(s, Place{Machine: s.Machine, Run: r.target})
 		}
 	}
 	waiting := r.waiting
-	for ; len(waiting) > 0 && m.serving > r.budget.Available; waiting = waiting[1:] {
+	for ; len(waiting) > 0 && m.available.serving > r.budget.Available; waiting = waiting[1:] {
 		s := waiting[0]
 		if !s.has(r.target) {
 			return nil, nil, false
 		}
-		m.run(s, Place{Machine: s.Machine, Run: r.target})
+		m.run(s, Place{Machine: s.Machine, Run: r.target, Stake: Stake{Serves: true, Proven: true}})
 	}
 	for _, s := range waiting[:min(len(waiting), max(1, len(r.serves)-r.budget.Available))] {
 		if s.has(r.target) {

@@ -99,7 +99,7 @@ func (s *Slot) Amend(o order.Order, now time.Duration) {
 // outgoingAfter is what will go on serving once the slot has another version, or none.
 func (s *Slot) outgoingAfter(next *order.Version) order.Outgoing {
 	switch overlaps := order.Overlaps(s.Detail, next); {
-	case s.Outgoing.Version != 0 && (overlaps || s.Outgoing.Version == app.IDOf(next)):
+	case s.HasStandIn() && (overlaps || s.Outgoing.Version == app.IDOf(next)):
 		return s.Outgoing
 	case overlaps && s.Up():
 		return order.Outgoing{Version: s.Version, Port: s.Port}
@@ -108,7 +108,7 @@ func (s *Slot) outgoingAfter(next *order.Version) order.Outgoing {
 }
 
 // serving reports whether the slot has any healthy instance.
-func (s *Slot) serving() bool { return s.healthy() || s.Outgoing.Version != 0 }
+func (s *Slot) serving() bool { return s.healthy() || s.HasStandIn() }
 
 // ChangedBy reports whether an order stops the slot, or gives it another version.
 func (s *Slot) ChangedBy(o order.Order) bool { return o.Stop || o.Run != nil && o.Run.ID != s.Version }

@@ -14,9 +14,6 @@ import (
 // cut can leave, has to prove it.
 const secondChance = 30 * time.Second
 
-// briefProof takes the place of a longer minHealthy between the replicas of a version that is going back.
-const briefProof = 10 * time.Second
-
 // Plan is what should run where.
 type Plan struct {
 	Places []Place
@@ -79,7 +76,7 @@ type draft struct {
 	crowdedOut bool
 	// healing is true if the Fallback has a seat, so that it can make up for other instances.
 	healing bool
-	// hurried is as goesBack has it.
+	// hurried is as GoesBack has it.
 	hurried bool
 	// left is as leftVersions has it.
 	left []*order.Version
@@ -100,7 +97,7 @@ func Want(v View) Plan {
 			d.seats, d.crowdedOut = nil, true
 		}
 	}
-	d.Budget.Enough = len(d.seats)
+	d.Budget.Enough = d.enough(d.target, d.seats)
 	switch d.pace = d.choosePace(); {
 	case d.pace == paused:
 		d.prepare()
@@ -117,7 +114,7 @@ func Want(v View) Plan {
 	}
 	d.placeOthers()
 	for at, p := range d.Places {
-		d.Places[at].Serves = d.serves(v.slot(p.Machine)) && !d.standsInForNone(p.Machine)
+		d.Places[at].Stake = d.stake(v.slot(p.Machine))
 	}
 	d.Reason = d.reason()
 	d.isRound = d.onlyTakesTurns()
@@ -208,11 +205,12 @@ func (d *draft) prepare() {
 // advance gives a service its turns.
 func (d *draft) advance() {
 	r, target, seats := d.Record, d.target, d.seats
-	d.hurried = d.goesBack()
+	d.hurried = d.GoesBack(d.slots)
 	away := d.restarting(target)
 	batch := d.atOnce(len(seats) + away)
 	// A replica whose machine has only just left, or been retired, has no seat, and is unavailable all the same.
-	d.Budget.Available = len(seats) + away + d.awaited(target, d.slots) + d.homesRebooting(target) + d.leavingHome(target) - batch
+	absent := max(away+d.awaited(target, d.slots), d.unreplaced(target, seats)) + d.homesRebooting(target) + d.leavingHome(target)
+	d.Budget.Available = len(seats) + absent - batch
 	if target.Spec.Runtime == spec.Self {
 		// An agent that cannot run a program is up on its last one, and must not keep the others from it.
 		d.Budget.Available -= count(d.slots, func(s *Slot) bool { return s.fails(target) && s.Phase < order.Healthy })
@@ -274,19 +272,25 @@ func (d *draft) inTurn(seats []*Slot) []*Slot {
 		switch {
 		case s.Version == d.target.ID:
 			return 0
-		case s.Phase == order.Idle:
+		case s.Phase == order.Idle && !s.LosesStandIn(d.target):
 			return 1
-		case !s.Up(): // it may only just have started, and be all that is left
+		case !s.Up() && !s.LosesStandIn(d.target): // it may only just have started, and be all that is left
 			return 2
-		case !s.has(d.target):
-			return 5
-		case s.Version != app.IDOf(app.Serving(d.Record)): // a displaced rollout left it
+		case !d.isTrusted(s) && s.problem() == "": // it keeps its turn while it fetches, or a race would decide
 			return 3
+		case !s.has(d.target):
+			return 6
+		case s.Version != app.IDOf(app.Serving(d.Record)): // a displaced rollout left it
+			return 4
 		}
-		return 4
+		return 5
+	}
+	losses := make([]int, len(d.Machines))
+	for _, s := range seats {
+		losses[s.Machine] = loss(s)
 	}
 	seats = slices.Clone(seats)
-	slices.SortStableFunc(seats, func(x, y *Slot) int { return loss(x) - loss(y) })
+	slices.SortStableFunc(seats, func(x, y *Slot) int { return losses[x.Machine] - losses[y.Machine] })
 	return seats
 }
 
@@ -319,40 +323,23 @@ func (d *draft) revertBlocked() bool {
 // passes reports whether a slot has the target, and the next may get it.
 func (d *draft) passes(s *Slot) bool {
 	healthy := s.Version == d.target.ID && s.Phase == order.Healthy
-	return s.proves(d.target) || healthy && d.hurried && d.passed(s.HealthySince, briefProof)
+	// In a surge the old instance then has as long again to leave.
+	brief := order.BriefProof * time.Duration(1+oneIf(d.target.Spec.Rollout.MaxSurge != 0))
+	return s.proves(d.target) || healthy && d.hurried && d.passed(s.HealthySince, brief)
 }
 
-// goesBack reports whether a rollback or a revert returns to a version that has served here.
+// GoesBack reports whether a rollback or a revert returns to a version that has served here.
 // Waiting out minHealthy for each replica would only keep the bad one running. An agent
 // that has yet to prove Lodestar's own program may still restart, so that is not hurried.
-func (d *draft) goesBack() bool {
-	r, target := d.Record, d.target
-	if time.Duration(target.Spec.Rollout.MinHealthy) <= briefProof || target.Spec.Runtime == spec.Self {
+func (a *App) GoesBack(present []*Slot) bool {
+	r, target := a.Record, a.Record.Target()
+	if target == nil || time.Duration(target.Spec.Rollout.MinHealthy) <= order.BriefProof || target.Spec.Runtime == spec.Self {
 		return false
 	}
 	if r.Phase.TurnedBack() {
-		return slices.ContainsFunc(d.slots, func(s *Slot) bool { return s.occupied() && !d.isOf(s, target) })
+		return slices.ContainsFunc(present, func(s *Slot) bool { return s.occupied() && !a.isOf(s, target) })
 	}
 	return r.Phase == app.Rolling && r.Rollback && r.HasServed(target)
-}
-
-// serves reports whether an instance counts as available. One of a version that is
-// taking the place of others must have earned that.
-func (d *draft) serves(s *Slot) bool {
-	switch s.Version {
-	case 0:
-		return false
-	case app.IDOf(d.target):
-		return d.passes(s)
-	case app.IDOf(d.Fallback):
-		return s.Phase == order.Proven || s.Phase == order.Healthy && d.pace != paused
-	}
-	return s.Phase >= order.Healthy
-}
-
-// standsInForNone reports whether a machine has left an app that runs on each. No other machine's instance is made up for by its own.
-func (d *draft) standsInForNone(machine int) bool {
-	return d.target != nil && d.target.Spec.Replicas == spec.All && d.Excused(machine) && !slices.Contains(d.seats, d.slot(machine))
 }
 
 // installJob ends the service that a job may replace, and gets a machine ready for a schedule.
