@@ -101,8 +101,7 @@ func (c *Client) ApplyPlan(ctx context.Context, plan NewPlan) (Amendment, error)
 // ApplyFleet replaces the sites, their keys, quotas and labels.
 func (c *Client) ApplyFleet(ctx context.Context, fleet NewFleet) (Amendment, error) {
 	fleet.RequestID = cmp.Or(fleet.RequestID, rand.Text())
-	amendment, err := call[Amendment](withEndorsement(ctx, fleet), c, http.MethodPut, "/v1/fleet?"+url.Values{"history": {strings.Join(fleet.History, ",")}}.Encode(), fleet)
-	return amendment, explainKeepKeys(err)
+	return call[Amendment](withEndorsement(ctx, fleet), c, http.MethodPut, "/v1/fleet?"+url.Values{"history": {strings.Join(fleet.History, ",")}}.Encode(), fleet)
 }
 
 // Caller is who the ground takes this client for.

@@ -29,19 +29,6 @@ func TestEachKindOfWaitHasWordsOfItsOwn(t *testing.T) {
 	}
 }
 
-// A client of release 3.1 decides by the words, as this one does beside a ground of 3.1.
-func TestTheWordsOfAWaitLeadToTheSameDecisionsAsItsKind(t *testing.T) {
-	decisions := func(w Wait) [3]bool { return [3]bool{w.WaveIsHalted(), w.IsForFailure(), w.IsWithdrawn()} }
-	for _, kind := range waitKinds(t) {
-		for behind := range uint64(2) {
-			wait := Wait{Kind: kind, Behind: behind, App: "db", Generation: 2, Clusters: []string{"a"}}
-			if byWords := decisions(waitOr(nil, wait.String())); byWords != decisions(wait) {
-				t.Errorf("%q decides %v, and its kind %v", wait, byWords, decisions(wait))
-			}
-		}
-	}
-}
-
 func TestAWaitIsNotDecidedByWhatPeopleWrote(t *testing.T) {
 	var row Status
 	row.SetWait(Wait{Kind: WaitStuck, Behind: 1, Halted: true, Detail: "the hook says that DNS has failed there"})

@@ -76,9 +76,6 @@ func (c *Client) Provider(ctx context.Context) (Provider, error) {
 func (c *Client) OpenSession(ctx context.Context, identity Identity) (secret string, err error) {
 	secret, hash := drawSecret()
 	_, err = call[struct{}](ctx, c, http.MethodPost, "/v1/sessions", NewSession{Identity: identity, Hash: hash})
-	if mayRefuseAccessTokens(err) && identity.AccessToken != "" {
-		return c.OpenSession(ctx, Identity{IDToken: identity.IDToken})
-	}
 	return secret, err
 }
 

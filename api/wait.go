@@ -230,14 +230,14 @@ func (s Status) shows(generation uint64) bool {
 
 // isHopeless reports whether a row's wave is halted, or what it needs has failed.
 func (s Status) isHopeless() bool {
-	wait := waitOr(s.Wait, s.Pending)
+	wait := cmp.Or(s.Wait, &Wait{})
 	return s.Halted && (wait.WaveIsHalted() || wait.IsForFailure())
 }
 
 // stranded reports whether a row is hopeless for a generation, or for the one that has taken its place there.
 func (s Status) stranded(wanted Generation) bool {
 	own, _ := wanted.on(s.Cluster)
-	wait := waitOr(own.Wait, own.Reason)
+	wait := cmp.Or(own.Wait, &Wait{})
 	replaced := wait.IsWithdrawn() || wait.WaveIsHalted()
 	return !s.shows(wanted.Generation) && s.isHopeless() && (s.Desired.Generation == wanted.Generation || replaced)
 }

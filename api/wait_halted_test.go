@@ -11,7 +11,7 @@ import (
 )
 
 func TestAWaitEndsForAWaveThatIsHalted(t *testing.T) {
-	const row = `{"cluster": "b", "desired": {"generation": 2}, "queued": true, "halted": true, "pending": "halted: it failed on a"}`
+	const row = `{"cluster": "b", "desired": {"generation": 2}, "queued": true, "halted": true, "wait": {"kind": "canary-failed"}, "pending": "halted: it failed on a"}`
 	client := dial(t, time.Minute, func(w http.ResponseWriter, r *http.Request) {
 		switch {
 		case strings.HasSuffix(r.URL.Path, "/watch"):

@@ -163,6 +163,7 @@ To learn the design, begin with [custody](custody-by-state.md), [scheduling](sch
 - [Which node is which](node-identity.md)
 - [Levels](levels.md)
 - [Only 3.1 runs beside this release](only-the-release-before.md)
+- [Only 4.0 runs beside this release](only-4.0-beside.md)
 - [Only adjacent releases meet](adjacent-releases.md)
 - [Upgrading the control system with nobody there](self-upgrade.md)
 - [A relay that has forgotten its upgrades](relay-upgrades.md)

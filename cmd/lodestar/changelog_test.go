@@ -26,10 +26,10 @@ func upgradeSteps(page, heading string) (commands []string) {
 	return commands
 }
 
-const changelog, upgradePage, upgradeHeading = "../../CHANGELOG.md", "../../docs/upgrade.md", "Upgrade from 3.1"
+const changelog, upgradePage, upgradeHeading = "../../CHANGELOG.md", "../../docs/upgrade.md", "Upgrade from 4.0"
 
 func TestTheManualHasTheChangelogsUpgradeSteps(t *testing.T) {
-	steps, manual := upgradeSteps(changelog, "4.0"), upgradeSteps(upgradePage, upgradeHeading)
+	steps, manual := upgradeSteps(changelog, "4.1"), upgradeSteps(upgradePage, upgradeHeading)
 	if len(manual) == 0 || !slices.Equal(steps, manual) {
 		t.Errorf("the changelog has %q, and the manual %q", steps, manual)
 	}
@@ -42,8 +42,9 @@ func TestTheChangelogsStepsTakeAFleetThroughEveryRelease(t *testing.T) {
 	in.deploy(1, "mars", 1)
 	running := livingInstancesOf(in.computers, 1)
 	in.followSteps(changelog, "2.0", 2, secondProgram(t), slices.Concat(three("ground"), clusterNodes("mars")))
-	in.followSteps(changelog, "3.0", 3, releasedProgram(t), three("ground"))
-	in.followSteps(upgradePage, upgradeHeading, 4, must(os.Executable()), three("ground"))
+	in.followSteps(changelog, "3.0", 3, thirdProgram(t), three("ground"))
+	in.followSteps(changelog, "4.0", 4, releasedProgram(t), three("ground"))
+	in.followSteps(upgradePage, upgradeHeading, 5, must(os.Executable()), three("ground"))
 	if now := livingInstancesOf(in.computers, 1); !slices.Equal(now, running) {
 		t.Errorf("the app's instances were %v, and are %v", running, now)
 	}
@@ -54,8 +55,8 @@ func TestTheChangelogsStepsTakeAFleetThroughEveryRelease(t *testing.T) {
 func (in *installation) followSteps(page, heading string, level int, program string, packaged []string) {
 	in.t.Helper()
 	steps, upgrade := upgradeSteps(page, heading), ""
-	if !strings.HasPrefix(steps[0], "lodestar backup ") {
-		in.t.Fatalf("the steps of %s begin with %q", heading, steps[0])
+	if !slices.ContainsFunc(steps[:2], func(step string) bool { return strings.HasPrefix(step, "lodestar backup ") }) {
+		in.t.Fatalf("the steps of %s begin with %q", heading, steps[:2])
 	}
 	for _, step := range steps {
 		in.t.Log(step)
@@ -66,7 +67,7 @@ func (in *installation) followSteps(page, heading string, level int, program str
 			in.reinstall(program, packaged...)
 		case words[1] == "backup":
 			in.operate("backup", filepath.Join(in.dir, words[2]))
-		case words[1] == "levels":
+		case words[1] == "levels" && upgrade != "":
 			eventually(in.t, "every level", func() bool {
 				<-launch(in.t, []string{in.program}, environment(in.out), words[1:]...).Done
 				return !slices.ContainsFunc(ask[[]api.SiteLevel](in, "levels"), func(site api.SiteLevel) bool { return site.Level != level })

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -8,10 +9,10 @@ import (
 	"lodestar/api"
 )
 
-func TestAReleasedFleetComesToTicketsOverItsLinks(t *testing.T) {
+func TestAFleetFromBeforeTicketsComesToThemOverItsLinks(t *testing.T) {
 	t.Parallel()
-	released, current := releasedProgram(t), must(os.Executable())
-	in, _, _ := newInstallationOf(t, released)
+	installed, released, current := thirdProgram(t), releasedProgram(t), must(os.Executable())
+	in, _, _ := newInstallationOf(t, installed)
 	in.install(everyNode()...)
 	deploy := func(version int) {
 		t.Helper()
@@ -22,10 +23,13 @@ func TestAReleasedFleetComesToTicketsOverItsLinks(t *testing.T) {
 	deploy(1)
 	in.reinstall(current, three("ground")...)
 	k := withSigner(in)
-	in.operate("deploy", "-f", writeUpgrade(t, "new", ""), "--cluster", "orbiter,mars")
+	in.operate("deploy", "-f", writeUpgrade(t, "released", fmt.Sprintf(`exec %q "$@"`, released)), "--cluster", "orbiter,mars")
 	in.operate("wait", "lodestar")
 	k.says(3, "level 4", "ticket", "mars", "--key", k.ops)
 	in.raise("ground", "orbiter", "mars")
+	in.operate("deploy", "-f", writeUpgrade(t, "new", ""), "--cluster", "orbiter,mars")
+	in.operate("wait", "lodestar")
+	in.raise("orbiter", "mars")
 	for _, name := range three("controller") {
 		k.awaitKey("mars", name, api.KeyGood)
 	}
@@ -34,7 +38,7 @@ func TestAReleasedFleetComesToTicketsOverItsLinks(t *testing.T) {
 	k.ticket("mars")
 
 	t.Log("Until its first key is ended, the whole site comes back from its package.")
-	in.program = released
+	in.program = installed
 	in.wipeAndAwait("new", clusterNodes("mars")...)
 	in.program = current
 	deploy(2)
@@ -43,7 +47,7 @@ func TestAReleasedFleetComesToTicketsOverItsLinks(t *testing.T) {
 	k.says(3, "--despite-old-packages", "keys", "revoke", "mars", "--derived", "--key", k.ops)
 	in.operate("keys", "revoke", "mars", "--derived", "--despite-old-packages", "--key", k.ops)
 	deploy(3)
-	in.program = released
+	in.program = installed
 	in.wipeAndAwait("new", "cluster/mars/controller/0")
 	in.wipeAndAwait("new", "cluster/mars/machine/0")
 	in.program = current

@@ -13,7 +13,7 @@ import (
 // Until the end no site is raised to this release's level, so only what it has settled on tells its trials apart.
 func TestAFleetWithAnOlderPackageComesByTheReleasedProgramAndCatchesUpAfterAWipe(t *testing.T) {
 	t.Parallel()
-	for variable, cause := range map[string]string{"LODESTAR_RELEASED": "is at level 2", "LODESTAR_THREE": "runs 3.0"} {
+	for variable, cause := range map[string]string{"LODESTAR_RELEASED": "is at level 2", "LODESTAR_THREE": "is at level 3", "LODESTAR_THREE_ONE": "is at level 3"} {
 		t.Run(variable, func(t *testing.T) {
 			t.Parallel()
 			installed, released := programNamedBy(t, variable), releasedProgram(t)
@@ -24,35 +24,40 @@ func TestAFleetWithAnOlderPackageComesByTheReleasedProgramAndCatchesUpAfterAWipe
 				t.Helper()
 				in.operate("deploy", "-f", file, "--cluster", strings.Join(sites, ","))
 			}
-			turnedBack := func(site, blamed string) {
+			turnedBack := func(site, why string) {
 				t.Helper()
 				start(t, environment(in.out), "wait", "lodestar", "--cluster", site).exits(4)
 				eventually(t, site+" to name the remedy", func() bool {
-					return strings.Contains(in.operate("explain", "lodestar", "--cluster", site), blamed+" "+cause+"; first upgrade to 3.1")
+					return strings.Contains(in.operate("explain", "lodestar", "--cluster", site), why+"; first upgrade to 4.0")
 				})
 			}
 
 			upgrade(current, "ground", "orbiter", "mars")
 			for _, site := range []string{"ground", "orbiter", "mars"} {
-				turnedBack(site, site)
+				turnedBack(site, site+" "+cause)
 			}
 			in.deploy(1, "mars", 1)
 
+			if variable != "LODESTAR_THREE_ONE" {
+				upgrade(writeUpgrade(t, "third", fmt.Sprintf(`exec %q "$@"`, thirdProgram(t))), "ground", "orbiter", "mars")
+				in.operate("wait", "lodestar")
+				in.program = thirdProgram(t)
+				in.raise("ground", "orbiter", "mars")
+			}
+
 			t.Log("The ground does not go ahead of a site that it serves.")
-			upgrade(previous, "ground", "orbiter")
-			in.operate("wait", "lodestar", "--cluster", "ground,orbiter")
-			in.program = released
+			upgrade(previous, "ground", "orbiter", "mars")
+			in.operate("wait", "lodestar")
+			in.reinstall(released, three("ground")...)
 			in.raise("ground", "orbiter")
 			upgrade(current, "ground")
-			turnedBack("ground", "mars")
+			turnedBack("ground", "mars is at level 3")
 
-			upgrade(previous, "mars")
-			in.operate("wait", "lodestar", "--cluster", "mars")
 			in.raise("mars")
 			upgrade(current, "ground", "orbiter", "mars")
 			in.operate("wait", "lodestar")
 			in.program = must(os.Executable())
-			for _, site := range []string{"ground", "orbiter", "mars"} {
+			for _, site := range []string{"orbiter", "mars"} {
 				in.refusal(3, "which is too old", "remove", "lodestar", "--cluster", site)
 			}
 

@@ -44,7 +44,7 @@ func TestFilesComeHomeWhileAReleasedFleetUpgradesMixesAndGoesBack(t *testing.T) 
 		}
 	}
 
-	works("all run 3.1")
+	works("all run 4.0")
 	in.operate("deploy", "-f", writeUpgrade(t, "new", ""), "--cluster", "ground,orbiter,mars")
 	in.operate("wait", "lodestar")
 	works("all have upgraded")
@@ -54,7 +54,7 @@ func TestFilesComeHomeWhileAReleasedFleetUpgradesMixesAndGoesBack(t *testing.T) 
 	works("so has the cluster")
 	in.operate("deploy", "-f", writeUpgrade(t, "again", ""), "--cluster", "ground")
 	in.operate("wait", "lodestar", "--cluster", "ground")
-	works("a new ground, which serves a cluster of 3.1")
+	works("a new ground, which serves a cluster of 4.0")
 	home := in.operate("outbox", "list", "hello/notes")
 	for each := range version {
 		if !strings.Contains(home, fmt.Sprint("note-", each+1)) {

@@ -16,8 +16,11 @@ import (
 	"lodestar/internal/node/config"
 )
 
-// releasedProgram is release 3.1, the only one that this program runs beside.
+// releasedProgram is release 4.0, the only one that this program runs beside.
 func releasedProgram(t *testing.T) string { return programNamedBy(t, "LODESTAR_PREVIOUS") }
+
+// thirdProgram is release 3.1, the last of the third level.
+func thirdProgram(t *testing.T) string { return programNamedBy(t, "LODESTAR_THREE_ONE") }
 
 // secondProgram is release 2.0, the oldest package with which a wiped node can fetch its upgrade.
 func secondProgram(t *testing.T) string { return programNamedBy(t, "LODESTAR_RELEASED") }
@@ -119,7 +122,7 @@ func TestThisVersionMixesWithTheReleasedOneInEveryRole(t *testing.T) {
 	in.running["ground/0"].interrupt().exits(0)
 	in.program = released
 	in.start("ground/0")
-	if why := in.running["ground/0"].exits(1); !strings.Contains(why, "ledger has format 5") {
+	if why := in.running["ground/0"].exits(1); !strings.Contains(why, "ledger has format 6") {
 		t.Errorf("a released replica met the newer ledger with: %s", why)
 	}
 }
@@ -184,13 +187,13 @@ func TestAReleasedFleetUpgradesOverItsLinksAndIsRaised(t *testing.T) {
 	t.Log("The released program is sent as if it were an upgrade.")
 	in.operate("deploy", "-f", writeUpgrade(t, "old", fmt.Sprintf(`exec %q "$@"`, released)), "--cluster", "orbiter")
 	start(t, environment(in.out), "wait", "lodestar", "--cluster", "orbiter").exits(4)
-	if why := in.operate("explain", "lodestar", "--cluster", "orbiter"); !strings.Contains(why, "has level 3") {
+	if why := in.operate("explain", "lodestar", "--cluster", "orbiter"); !strings.Contains(why, "has level 4") {
 		t.Errorf("the ground says only: %s", why)
 	}
 
 	t.Log("Nodes are wiped. They run the released program, and upgrade again.")
 	in.program = released
-	for _, nodes := range [][]string{{"cluster/mars/controller/1"}, {"cluster/mars/machine/0"}, three("cluster/mars/controller")} {
+	for _, nodes := range [][]string{{"cluster/mars/controller/1"}, {"cluster/mars/machine/0"}, three("cluster/mars/controller"), {"relay/orbiter"}, clusterNodes("mars")} {
 		in.wipeAndAwait("new", nodes...)
 	}
 	works()

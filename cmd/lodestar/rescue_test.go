@@ -65,7 +65,7 @@ func TestAnAgentOfARaisedClusterNeverFallsBackToTheReleasedPackage(t *testing.T)
 	in.reinstall(must(os.Executable()), three("ground")...)
 	in.raise("ground", "mars")
 	in.program = released
-	eventually(t, "the agent to hear of the raise", func() bool { return exists(filepath.Join(in.node(machine).Data, "level-4")) })
+	eventually(t, "the agent to hear of the raise", func() bool { return exists(filepath.Join(in.node(machine).Data, "level-5")) })
 	in.failUntilGivenUp(machine)
 	if said := in.running[machine].printed(); !strings.Contains(said, "no other here can run the node") {
 		t.Fatalf("it tries the released program:\n%s", said)

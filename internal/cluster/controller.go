@@ -296,7 +296,7 @@ func handle[T any](c *Controller, kind message.Kind, receive func(body T, done f
 }
 
 func (c *Controller) receiveIntent(intent message.Intent, done func()) {
-	intent = intent.Unguard()
+	intent = intent.Unseal()
 	if err := spec.CheckAppName(intent.App); err != nil {
 		c.loop.Log().Warn("dropping an intent", "error", err)
 		done()

@@ -52,11 +52,12 @@ func (l *appLog) Apply(tx replica.Tx, index uint64, body []byte) any {
 		return false
 	}
 	next := command.Record
-	if seal := command.Seal; seal != nil {
-		if !c.sealer.admit(tx, index, *seal) || seal.Record == nil {
+	if command.Seal != nil {
+		sealed := c.sealer.admit(tx, index, *command.Seal)
+		if sealed == nil {
 			return false
 		}
-		next = *seal.Record
+		next = *sealed
 	}
 	a := c.app(next.App)
 	if next.Revision != a.Record.Revision+1 {
@@ -78,7 +79,7 @@ func (l *appLog) NewEpoch(tx replica.Tx, _ uint64, note []byte) {
 	c := (*Controller)(l)
 	answer := readOwn[message.Epoch](c, note)
 	if answer.Sealed != nil {
-		c.sealer.count(tx, c.sealer.tally.Last)
+		c.sealer.countEpoch(tx)
 	}
 	for _, floor := range answer.Unseal().Floors {
 		a := c.app(floor.App)

@@ -12,7 +12,6 @@ import (
 	"lodestar/internal/logbook"
 	"lodestar/internal/logbook/binder"
 	"lodestar/internal/platform/lan"
-	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
 )
 
@@ -26,7 +25,6 @@ func newBinder(c *Controller) *binder.Binder {
 	return binder.New(binder.Config{
 		Loop: c.loop, KV: c.config.KV, Link: c.node, Net: c.net, Away: c.absences, Unnoticed: c.wall(unnoticed),
 		Limit:   func() int64 { return leastShelf + shelfPerMachine*int64(c.size) },
-		Level:   func() level.Level { return c.level },
 		OnDisks: func() { c.reporter.changed(true) },
 		Acknowledge: func(machine int, seq uint64) {
 			c.send(machine, order.ToAgent{Ack: &logbook.Ack{Seq: seq, Time: c.now()}})

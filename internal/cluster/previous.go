@@ -3,10 +3,8 @@ package cluster
 import (
 	"lodestar/internal/cluster/app"
 	"lodestar/internal/cluster/order"
-	"lodestar/internal/cluster/place"
 	"lodestar/internal/platform/disk"
 	"lodestar/internal/platform/replica"
-	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/spec"
 )
 
@@ -15,12 +13,4 @@ func HasGoodUpgrade(kv disk.Reader) bool {
 	stored, _ := replica.Peek(kv, appsTag, appPrefix+spec.SelfApp)
 	r, _ := order.Decode[app.Record](stored) // the controller says why it cannot be read
 	return r.Good != nil || r.Floor.Good != nil && r.Floor.Good.Generation > r.Removed
-}
-
-// asideAt withholds a message.NoteAside from release 3.1, which takes any note beside missing replicas for their cause.
-func asideAt(site level.Level, aside place.Reason) place.Reason {
-	if site < level.Fourth {
-		return place.Reason{Stuck: aside.Stuck}
-	}
-	return aside
 }

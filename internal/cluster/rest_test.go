@@ -40,7 +40,7 @@ func declaredWithOnlyItsUpgrade(t *testing.T) *rig {
 
 func (s *rig) answerInFull() {
 	floors := []message.Floor{{App: web, Generation: 2, Reported: 2, Settled: 2}, {App: spec.SelfApp, Generation: 9}}
-	s.tell(message.KindEpoch, message.Epoch{Nonce: s.epochRequest.Nonce, Epoch: s.epochRequest.Epoch + 1, Floors: floors}.Seal())
+	s.tell(message.KindEpoch, message.Epoch{Nonce: s.epochRequest.Nonce, Epoch: s.epochRequest.Epoch + 1, Floors: floors}.Seal(level.Top))
 	s.Run(time.Hour)
 }
 

@@ -1,6 +1,8 @@
 package cluster
 
 import (
+	"cmp"
+
 	"lodestar/internal/cluster/app"
 	"lodestar/internal/cluster/keeper"
 	"lodestar/internal/cluster/order"
@@ -28,22 +30,28 @@ type logCommand struct {
 }
 
 type seal struct {
-	// Record is nil in one that only has the controllers compare their tallies.
+	// Record is nil in one that only has the controllers compare their tallies. Above the fourth level it is in Fifth.
 	Record *app.Record `cbor:"1,keyasint,omitempty"`
+	Fifth  *app.Record `cbor:"1000,keyasint,omitempty"`
 	// Count is the proposer's tally, when it had applied the log up to Applied.
 	Count   uint64 `cbor:"2,keyasint,omitempty"`
 	Applied uint64 `cbor:"3,keyasint,omitempty"`
+	// Level is the site's, if that is above the fourth, and Had that of the proposer's tally.
+	Level level.Level `cbor:"1001,keyasint,omitempty"`
+	Had   level.Level `cbor:"1002,keyasint,omitempty"`
 }
 
 // tally counts the sealed commands that a copy of the state has taken. Last is the index of the last.
 type tally struct {
 	Count uint64 `cbor:"1,keyasint,omitempty"`
 	Last  uint64 `cbor:"2,keyasint,omitempty"`
+	// Level is the highest of theirs. A program of the fourth counts a command whose record it cannot read, but stores no Level.
+	Level level.Level `cbor:"1001,keyasint,omitempty"`
 }
 
 // agrees allows for the commands that were under way when one was proposed.
 func (t tally) agrees(s seal) bool {
-	return t.Count == s.Count || t.Count > s.Count && t.Last > s.Applied
+	return t.Level >= s.Had && (t.Count == s.Count || t.Count > s.Count && t.Last > s.Applied)
 }
 
 // sealer keeps the records of a controller's log from older programs.
@@ -72,16 +80,18 @@ func (s *sealer) keyOf(name string) string {
 	return appPrefix + name
 }
 
-func (s *sealer) inForce() bool { return s.sealed || keeper.Hides(s.c.keeper, level.Previous) }
+func (s *sealer) inForce() bool { return s.sealed || keeper.Level(s.c.keeper).Hides() }
 
 // command encodes a packed record, or with nil only the tally.
 func (s *sealer) command(next *app.Record) []byte {
 	if next != nil && (message.Public(next.App) || !s.inForce()) {
 		return order.Encode(next)
 	}
-	return order.Encode(logCommand{
-		Record: app.Record{App: spec.SelfApp}, Seal: &seal{Record: next, Count: s.tally.Count, Applied: s.c.group.Status().Applied},
-	})
+	sealed := seal{Record: next, Count: s.tally.Count, Applied: s.c.group.Status().Applied, Had: s.tally.Level}
+	if site := max(keeper.Level(s.c.keeper), s.tally.Level); site > level.Hiding {
+		sealed.Record, sealed.Fifth, sealed.Level = nil, next, site
+	}
+	return order.Encode(logCommand{Record: app.Record{App: spec.SelfApp}, Seal: &sealed})
 }
 
 // compare is for a leader that has taken office, heard of a raise, or met a controller that has just started.
@@ -91,18 +101,24 @@ func (s *sealer) compare() {
 	}
 }
 
-// admit counts a sealed command, and reports whether this copy of the state is the one that it was meant for.
-func (s *sealer) admit(tx replica.Tx, index uint64, command seal) bool {
-	if !s.tally.agrees(command) {
+// admit counts a sealed command, and returns its record if this copy of the state is the one that it was meant for.
+func (s *sealer) admit(tx replica.Tx, index uint64, command seal) *app.Record {
+	switch {
+	case command.Level < s.tally.Level: // from a leader below the site's level, whose tally says nothing
+		return nil
+	case !s.tally.agrees(command):
 		s.drop(tx)
-		return false
+		return nil
 	}
-	s.count(tx, index)
-	return true
+	s.store(tx, tally{Count: s.tally.Count + 1, Last: index, Level: command.Level})
+	return cmp.Or(command.Fifth, command.Record)
 }
 
-func (s *sealer) count(tx replica.Tx, index uint64) {
-	s.store(tx, tally{Count: s.tally.Count + 1, Last: index})
+// countEpoch counts a sealed answer of the ground, which has no index.
+func (s *sealer) countEpoch(tx replica.Tx) {
+	next := s.tally
+	next.Count++
+	s.store(tx, next)
 }
 
 // store writes a tally. With the first, it moves the records that were stored before the site was raised.

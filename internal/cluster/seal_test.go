@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -144,4 +145,24 @@ func TestASiteWithTooManyOlderKeepersSaysSoAndStillHeals(t *testing.T) {
 	restartAgents(0)
 	s.Run(time.Hour)
 	s.expectRunning("b b b")
+}
+
+// Release 4.0 counts each sealed command, though at the fifth level it finds no record in one.
+func TestAControllerThatHasOnlyCountedSealedCommandsTakesTheLeadersRecords(t *testing.T) {
+	t.Parallel()
+	s := installed(t, 3)
+	s.raise()
+	stale := s.controllers[(slices.Index(s.controllers, s.leader())+1)%3]
+	s.forgetSealed(stale, func() { s.install(intent(2, "b")) })
+	counted := s.leader().sealer.tally
+	counted.Level = 0
+	stale.Start()
+	stale.sealer.tally = counted
+	s.Run(time.Hour)
+	equal(t, "its record", stale.apps[web].Record.Generation, uint64(2))
+
+	leader, before := s.leader(), s.leader().sealer.tally
+	leader.group.Propose(appsTag, order.Encode(logCommand{Record: app.Record{App: spec.SelfApp}, Seal: &seal{Count: before.Count + 9}}), nil)
+	s.Run(time.Minute)
+	equal(t, "the tally, after such a leader has compared its own", leader.sealer.tally, before)
 }

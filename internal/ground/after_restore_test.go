@@ -68,7 +68,7 @@ func TestAGroundThatIsBehindItsFilesCanBeRaisedAndSpreadsNoCharter(t *testing.T)
 		}
 	}, func() drafter {
 		return func(fleet spec.Fleet, charter message.Charter) (amend.Draft, error) {
-			return amend.Raise(fleet, charter, api.Raise{All: true}, []api.SiteLevel{{Site: spec.GroundName, Programs: 3}})
+			return amend.Raise(fleet, charter, api.Raise{All: true}, []api.SiteLevel{{Site: spec.GroundName, Programs: level.Top.Number()}})
 		}
 	})
 	if s.Run(time.Minute); !g.behind() || !g.ledger.Converted() || g.config.Node.Charter().Version > 1 {

@@ -161,7 +161,7 @@ func (p *prospects) named(name, app string) planner.Expectation {
 	if site := p.ledger.Site(name); site != nil {
 		reads = version.Number(site.Report.PatchFormat)
 	}
-	expected.Format = patchFormat(reads, true, p.ledger.Fleet().Level(name))
+	expected.Format = patchFormat(reads, true)
 	for _, build := range p.stock.builds[app] {
 		if build.IsFor(cluster.Node) && cluster.SendAhead != spec.Never {
 			expected.Prospects = append(expected.Prospects, planner.Prospect{Release: build.Release, Size: build.Size, Version: build.Version, Named: build.Since, Until: build.Until()})

@@ -11,10 +11,8 @@ import (
 	"lodestar/internal/ground/ledger"
 	lt "lodestar/internal/ground/ledger/ledgertest"
 	"lodestar/internal/ground/planner"
-	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
-	"lodestar/internal/protocol/wire"
 )
 
 func freezeFor(d *lt.Fixture, length time.Duration) ledger.Result {
@@ -109,23 +107,6 @@ func TestACalendarIsInEachSnapshotFromItsOwnOn(t *testing.T) {
 	for i, snapshot := range append(snapshots, d.Ledger) {
 		if calendar := snapshot.Site("a").Calendar(); calendar.Has(1) != (i > 0) {
 			t.Errorf("after step %d, it is %v", i, calendar)
-		}
-	}
-}
-
-func TestThePreviousReleaseFindsNoAppInAnIntentForARaisedSite(t *testing.T) {
-	d := lt.New()
-	d.Submit(lt.Deploy(1, "a"))
-	d.Report("a", 1, message.Running, 1)
-	freezeFor(d, time.Hour)
-	d.Submit(lt.Deploy(2, "a"))
-	pair := d.Pair("a", lt.App)
-	for site, app := range map[level.Level]string{level.Second: lt.App, level.Third: ""} {
-		for _, step := range pair.Steps {
-			sent, err := wire.Decode[message.Intent](wire.Encode(d.Intent(pair, step).Guard(site)))
-			if err != nil || sent.App != app || sent.Unguard().Hash() != step.Hash {
-				t.Errorf("at level %v, generation %d is sent as %+v: %v", site, step.Generation, sent, err)
-			}
 		}
 	}
 }

@@ -130,7 +130,7 @@ func (d *demands) hand(pair *ledger.Pair, next told) {
 func (d *demands) of(pair *ledger.Pair) planner.Demand {
 	demand := planner.Demand{Cluster: d.ledger.Fleet().Node(pair.Cluster), App: pair.App, Keep: pair.Newest().Keep}
 	demand.Encrypted = !message.Public(pair.App)
-	demand.Format = patchFormat(version.Number(pair.Site().Report.PatchFormat), demand.Encrypted, d.ledger.Fleet().Level(pair.Cluster))
+	demand.Format = patchFormat(version.Number(pair.Site().Report.PatchFormat), demand.Encrypted)
 	courier, doomed := d.ledger.Courier(pair, d.clock), pair.Doomed()
 	d.addIntents(&demand, pair, courier)
 	if courier.Base {

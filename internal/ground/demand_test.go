@@ -25,20 +25,15 @@ func TestASiteGetsAPatchFormatThatWhateverItMayRunReads(t *testing.T) {
 	}{
 		{version.First, version.First, false},
 		{0, version.First, false},
-		{0, version.Third, true},
+		{0, version.Fourth, true},
 		{version.Second, version.Second, false},
 		// A wiped node's installed package has to read its upgrade.
-		{version.Third, version.Second, false},
-		{version.Third, version.Third, true},
+		{version.Fourth, version.Second, false},
+		{version.Third, version.Fourth, true},
 	} {
-		if got := patchFormat(c.reported, c.encrypted, level.Third); got != c.want {
+		if got := patchFormat(c.reported, c.encrypted); got != c.want {
 			t.Errorf("%+v: got %d", c, got)
 		}
-	}
-	// Below level 4 a site may go back to release 3.1, whatever it reads now.
-	held, raised := patchFormat(version.Fourth, true, level.Third), patchFormat(version.Fourth, true, level.Fourth)
-	if upgrade := patchFormat(version.Fourth, false, level.Fourth); held != version.Third || raised != version.Fourth || upgrade != version.Second {
-		t.Errorf("it gets %d at level 3, %d at level 4, and its upgrade in %d", held, raised, upgrade)
 	}
 }
 

@@ -97,36 +97,26 @@ func markLikeDocker(g *Ground, submit ledger.Submit) ledger.Submit {
 	if !spec.HasKeysOfCompose(submit.Submission.Spec) && !runs(true) && runs(false) {
 		return submit
 	}
-	return g.derive(submit, clusters, func(cluster string, app *spec.App) {
-		app.Derived.LikeDocker = runsLikeDocker(g.ledger.Fleet().Level(cluster))
-	})
+	return g.derive(submit, clusters, func(_ string, app *spec.App) { app.Derived.LikeDocker = true })
 }
 
-// markAdapts tells the clusters that get a chart whether it must be adapted. It refuses a deploy whose setting one of them would ignore.
+// markAdapts tells the clusters that get a chart whether it must be adapted.
 func markAdapts(g *Ground, submit ledger.Submit, id digest.Sum, chart inspect.Chart) ledger.Submit {
 	if submit.Refused != nil || submit.Submission.SpecOf(id).Runtime != spec.Kubernetes {
 		return submit
 	}
 	clusters, _ := g.ledger.Targets(submit.Submission)
 	warnings := submit.Warnings
-	var refusal *api.Error
 	submit = g.derive(submit, clusters, func(cluster string, app *spec.App) {
 		secrets := submit.Submission.SecretNamesOn(cluster)
 		if submit.Submission.ReleaseFor(cluster) != id || !chart.Adapts(*app, secrets) {
 			return
 		}
-		app.Derived.Adapts = adaptsCharts(g.ledger.Fleet().Level(cluster))
-		replaced := strings.Join(chart.Replaced(*app, secrets), ", ")
-		warn := func(text string) { warnings.Add(api.Warning{Kind: api.WarnChart, Message: text}, cluster) }
-		switch {
-		case !app.Derived.Adapts && replaced != "":
-			refusal = api.Errorf(api.Conflict, "the chart sets %s too, which below level 4 would win over the app's; set it in only one of them, or raise the level", replaced)
-		case !app.Derived.Adapts:
-			warn("below level 4, only a field named image is pointed at the release's image, and at its build for the agent's processor; raise the level, and deploy again")
-		case replaced != "":
-			warn("the chart sets " + replaced + " too, and the app's value wins")
+		app.Derived.Adapts = true
+		if replaced := strings.Join(chart.Replaced(*app, secrets), ", "); replaced != "" {
+			warnings.Add(api.Warning{Kind: api.WarnChart, Message: "the chart sets " + replaced + " too, and the app's value wins"}, cluster)
 		}
 	})
-	submit.Warnings, submit.Refused = warnings, refusal
+	submit.Warnings = warnings
 	return submit
 }

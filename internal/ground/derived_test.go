@@ -125,7 +125,7 @@ func TestAnImageIsNotPromotedToProcessorsThatItHasNoBuildFor(t *testing.T) {
 	}
 }
 
-func TestAChartIsAdaptedOnlyWhereThatChangesItAndTheSiteCannotGoBack(t *testing.T) {
+func TestAChartIsAdaptedOnlyWhereThatChangesIt(t *testing.T) {
 	const pod = "{apiVersion: v1, kind: Pod, metadata: {name: a}, spec: {containers: [{image: 'web:1', env: [{name: KEY, value: a}], args: [%s]}]}}"
 	one, two := it.Layout(it.Image{Name: "web:1"}), it.Layout(it.Image{Name: "web:1", Architecture: "amd64"}, it.Image{Name: "web:1", Architecture: "arm64"})
 	for _, at := range []level.Level{level.Third, level.Fourth} {
@@ -151,22 +151,10 @@ func TestAChartIsAdaptedOnlyWhereThatChangesItAndTheSiteCannotGoBack(t *testing.
 				t.Fatal(err)
 			}
 			g.config.Open = func(digest.Sum) (*release.Manifest, release.Source, error) { return artifact.Manifest, artifact, nil }
-			deploy, adapted, warned := lt.Deploy(1, "a", "b"), "", ""
+			deploy, adapted := lt.Deploy(1, "a", "b"), ""
 			deploy.Spec.Runtime, deploy.Spec.Command = spec.Kubernetes, nil
 			c.edit(&deploy)
-			g.Submit(lt.Admin, deploy, func(saved api.Saved, err error) {
-				if ignored := at == level.Third && (c.what == "a secret" || c.what == "an override"); ignored != (err != nil) {
-					t.Errorf("at level %v, the refusal of %s is %v", at, c.what, err)
-				} else if ignored {
-					c.adapted = ""
-				}
-				for _, warning := range saved.Warnings {
-					if warning.Kind == api.WarnChart {
-						warned += strings.Join(warning.Clusters, "")
-					}
-				}
-			})
-			s.Run(time.Minute)
+			s.save(deploy)
 			artifact.Close()
 			saved, _ := g.ledger.Generation(lt.App, g.ledger.Latest(lt.App))
 			for _, cluster := range []string{"a", "b"} {
@@ -174,8 +162,8 @@ func TestAChartIsAdaptedOnlyWhereThatChangesItAndTheSiteCannotGoBack(t *testing.
 					adapted += cluster
 				}
 			}
-			if at == level.Fourth && adapted != c.adapted || at == level.Third && (adapted != "" || warned != c.adapted) {
-				t.Errorf("at level %v, %s is adapted on %q, with warnings of %q", at, c.what, adapted, warned)
+			if adapted != c.adapted {
+				t.Errorf("at level %v, %s is adapted on %q", at, c.what, adapted)
 			}
 		}
 	}
@@ -196,7 +184,7 @@ func TestAContainerThatRanUnderThePreviousRulesKeepsThemUntilItsFileAsks(t *test
 		want    bool
 	}{
 		{what: "a new app", at: level.Fourth, want: true},
-		{what: "a site that may go back", at: level.Third},
+		{what: "a site whose raise was lost", at: level.Third, want: true},
 		{what: "an app that ran", at: level.Fourth, earlier: message.Running},
 		{what: "an app that failed", at: level.Fourth, earlier: message.Failed, want: true},
 		{what: "an app that ran, and asks", at: level.Fourth, earlier: message.Running, hosts: map[string]string{"plc": "10.0.0.7"}, want: true},

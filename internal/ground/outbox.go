@@ -125,7 +125,7 @@ func (o *outbox) oneOffs(site *ledger.Site) (notices []notice) {
 		if calendar := site.Calendar(); request.Action == message.Restart && calendar.Version != 0 {
 			request.Calendar = &calendar
 		}
-		notices = append(notices, notice{slot{message.KindRequest, o.ledger.Fleet().Node(site.Name), strconv.FormatUint(request.ID, 10)}, request.For(o.ledger.Fleet().Level(site.Name))})
+		notices = append(notices, notice{slot{message.KindRequest, o.ledger.Fleet().Node(site.Name), strconv.FormatUint(request.ID, 10)}, request.For(o.ledger.Fleet().Served(site.Name))})
 	}
 	return notices
 }

@@ -13,9 +13,6 @@ import (
 // rivalsOf lists their places among a submission's bases, two by two.
 func rivalsOf(book *ledger.Ledger, submit ledger.Submit) (rivals [][2]int) {
 	const most = 4
-	if !ledger.SamplesRivals(book) {
-		return nil
-	}
 	clusters, _ := book.Targets(submit.Submission)
 	for _, cluster := range clusters {
 		pair := book.Pair(cluster, submit.Submission.App)

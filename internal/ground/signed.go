@@ -48,9 +48,6 @@ func (g *Ground) approve(submit ledger.Submit, clusters []string, reuses bool) (
 	}
 	leaves, tree := map[string][]digest.Sum{}, signing.Tree{}
 	if !build.Root.IsZero() {
-		if refusal := checkReadsTrees(g.ledger.Fleet(), clusters); refusal != nil {
-			return submit, refusal
-		}
 		var all []digest.Sum
 		for _, cluster := range clusters {
 			leaves[cluster] = signing.Leaves(g.specFor(submission, cluster), submission.SecretNamesOn(cluster), submission.ReleaseFor(cluster), submission.Hotfix.ReleaseFor(cluster))

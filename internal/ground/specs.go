@@ -101,9 +101,6 @@ func checkOwnValues(book *ledger.Ledger, submission api.Submission, clusters []s
 	if field == "" && submission.ClusterSecrets == nil {
 		return nil
 	}
-	if refusal := checkKeepsOwnValues(book.Fleet(), cmp.Or(field, "a secret for each cluster")); refusal != nil {
-		return refusal
-	}
 	for _, name := range clusters {
 		if _, read := submission.ClusterSecrets[name]; !read && submission.ClusterSecrets != nil {
 			return api.Errorf(api.Conflict, "%s is a target, but its own secrets were not read; repeat the deploy", name)

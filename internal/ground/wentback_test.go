@@ -103,7 +103,7 @@ func TestAClusterThatOnlyLacksAnAppIsToldThatItHasGoneBack(t *testing.T) {
 			t.Errorf("once an app that was %v is absent, the receipt is %+v", state, receipt)
 		}
 		pair := d.Pair("a", lt.App)
-		if intent := d.IntentToSend(pair, pair.Newest()).Unguard(); (intent.WentBack == 2) != told {
+		if intent := d.IntentToSend(pair, pair.Newest()).Unseal(); (intent.WentBack == 2) != told {
 			t.Errorf("once an app that was %v is absent, an intent says %d", state, intent.WentBack)
 		}
 	}
@@ -117,7 +117,7 @@ type intents struct {
 
 func (i *intents) PostWithPriority(_ message.Kind, _ contact.Node, _ string, body []byte, _ message.Priority) {
 	guarded, _ := wire.Decode[message.Intent](body)
-	i.last = guarded.Unguard()
+	i.last = guarded.Unseal()
 }
 
 func TestAnIntentCarriesAHoldUntilTheCrewHasLiftedIt(t *testing.T) {

@@ -15,7 +15,6 @@ import (
 	"lodestar/internal/logbook/gauge"
 	"lodestar/internal/platform/disk"
 	"lodestar/internal/platform/loop"
-	"lodestar/internal/protocol/level"
 )
 
 const (
@@ -124,7 +123,6 @@ func (p *process) keepRelaysLogbook(kv disk.KV, node *custody.Node) {
 	const source = "relay"
 	b := binder.New(binder.Config{
 		Loop: p.loop, KV: kv, Link: node, Limit: func() int64 { return relayShelf },
-		Level: func() level.Level { return node.Charter().Level(node.Self()) },
 	})
 	b.Lead(true)
 	p.warnings.into(source, b.Note)

@@ -1,12 +1,10 @@
 package node
 
 import (
-	"lodestar/internal/dtn/contact"
 	"lodestar/internal/dtn/custody"
 	"lodestar/internal/ground/ledger"
 	"lodestar/internal/platform/disk"
 	"lodestar/internal/protocol/message"
-	"lodestar/internal/protocol/wire"
 	"lodestar/internal/runtime/upgrade"
 )
 
@@ -17,19 +15,15 @@ func (p *process) checkOwnSite(node *custody.Node, upgraded bool) error {
 }
 
 // checkFleet is for a ground replica, before it opens its ledger, which it might convert.
-func checkFleet(upgrader *upgrade.Upgrader, kv disk.Reader, relays []custody.RelayUse) error {
+func checkFleet(upgrader *upgrade.Upgrader, kv disk.Reader) error {
 	charter, founded := ledger.CharterIn(kv)
 	if !founded || upgrader.Running().Settled {
 		return nil
 	}
-	told := map[contact.Node]message.Report{}
-	for _, relay := range relays {
-		told[relay.Node], _ = wire.Decode[message.Report](relay.Status)
-	}
 	var served []upgrade.Standing
 	for _, site := range charter.Members {
 		if site.Role != message.Ground {
-			served = append(served, upgrade.Standing{Name: site.Name, Level: site.Level, Version: ledger.SettledVersion(kv, site.Name, told[site.Node])})
+			served = append(served, upgrade.Standing{Name: site.Name, Level: site.Level})
 		}
 	}
 	ground := charter.Ground()

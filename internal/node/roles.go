@@ -99,7 +99,7 @@ func (p *process) startGround(ctx context.Context) error {
 	if !holds {
 		return p.standByGround(ctx, member)
 	}
-	if err := checkFleet(p.upgrader, parts.KV, nil); err != nil {
+	if err := checkFleet(p.upgrader, parts.KV); err != nil {
 		return err
 	}
 	settings := p.depotConfig()
@@ -113,9 +113,6 @@ func (p *process) startGround(ctx context.Context) error {
 	parts.Patches = depot
 	node, err := p.startCustody(installed.Charter, parts)
 	if err != nil {
-		return err
-	}
-	if err := checkFleet(p.upgrader, parts.KV, node.Relays()); err != nil {
 		return err
 	}
 	files, err := blobs.Open(p.dataPath("fetched"), p.loop)

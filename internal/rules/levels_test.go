@@ -13,9 +13,9 @@ func TestEachPackageTestsTheNewestLevelInOneFile(t *testing.T) {
 	allowed := []string{"previous.go", "level.go", "format.go"}
 	eachFile(t, func(name string, file *ast.File) {
 		ast.Inspect(file, func(node ast.Node) bool {
-			if n, ok := node.(*ast.SelectorExpr); ok && n.Sel.Name == "Fourth" && !slices.Contains(allowed, path.Base(name)) {
+			if n, ok := node.(*ast.SelectorExpr); ok && (n.Sel.Name == "Fourth" || n.Sel.Name == "Fifth") && !slices.Contains(allowed, path.Base(name)) {
 				if pkg, ok := n.X.(*ast.Ident); ok && pkg.Name == "level" {
-					t.Errorf("%s names level.Fourth, which only %v may", name, allowed)
+					t.Errorf("%s names level.%s, which only %v may", name, n.Sel.Name, allowed)
 				}
 			}
 			return true

@@ -4,7 +4,7 @@ import os, random, shutil, time
 import clients, faults
 from fleet import until
 
-PACKAGES = {'3.1': 'LODESTAR_PREVIOUS', '3.0': 'LODESTAR_THREE', '2.0': 'LODESTAR_TWO'}
+PACKAGES = {'4.0': 'LODESTAR_PREVIOUS', '3.1': 'LODESTAR_THREE_ONE', '3.0': 'LODESTAR_THREE', '2.0': 'LODESTAR_TWO'}
 
 
 def reinstall(f, r, nodes, package, number):
@@ -32,10 +32,12 @@ def reinstall(f, r, nodes, package, number):
 
 
 def reinstalls(f, number):
-    """A whole site, a site's controller and machine, and a relay get one package each. The seed says which."""
+    """A whole site, a site's controller and machine, and a relay get one package each, and then that whole site gets the fourth. The seed says which."""
     r = random.Random(f'{f.seed} reinstalls')
     for package, variable in PACKAGES.items():
         shutil.copy(shutil.which(os.environ[variable]), f.work / package)
     whole, part = r.sample(f.clusters, 2)
     victims = f.of(site=whole), [r.choice(f.of(role, part)) for role in ('controller', 'machine')], f.of(site='r1')
-    f.together([(reinstall, f, random.Random(r.random()), nodes, package, number) for nodes, package in zip(victims, r.sample(list(PACKAGES), 3))])
+    packages = r.sample(list(PACKAGES), len(PACKAGES))
+    f.together([(reinstall, f, random.Random(r.random()), nodes, package, number) for nodes, package in zip(victims, packages)])
+    reinstall(f, r, victims[0], packages[-1], number)

@@ -325,8 +325,9 @@ func (k *Keeper) advance(a *asking) {
 func (k *Keeper) assure(a *asking, completes bool) {
 	for _, p := range a.asked {
 		if p.unassured() || completes && p.incomplete() {
-			p.assured, p.completed = true, p.completed || completes
-			k.sendAll(p, packet{Assure: true, Completes: completes})
+			filled := completes && !Hides(k, p.standing.Program)
+			p.assured, p.completed = true, p.completed || filled
+			k.sendAll(p, packet{Assure: true, Completes: filled})
 		}
 	}
 }

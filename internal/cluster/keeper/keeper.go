@@ -441,7 +441,7 @@ func (k *Keeper) receive(from *peer, m packet) {
 		var batch disk.Batch
 		batch.Set(wholeKey, []byte{1})
 		if m.Completes {
-			batch.Set(completeKey, []byte{1})
+			markComplete(&batch)
 		}
 		k.save(&batch, func() {
 			k.trust = known.Sure

@@ -18,9 +18,11 @@ import (
 
 const (
 	levelKey = "known/level"
-	// completeKey is wholeKey for the other apps.
+	// completeKey is wholeKey for the other apps. It holds the level of the program that was filled, or 1 for the fourth.
 	completeKey = "known/complete"
 )
+
+func markComplete(batch *disk.Batch) { batch.Set(completeKey, []byte{byte(level.Top)}) }
 
 // Standing is what a node says of its program, and of the apps that an older one is not shown.
 type Standing struct {
@@ -36,7 +38,8 @@ func storedStanding(kv disk.Reader) Standing {
 	if data, _ := kv.Get(levelKey); len(data) == 1 {
 		standing.Site = level.Level(data[0])
 	}
-	if _, ok := kv.Get(completeKey); ok {
+	// A program below its site's level takes a look of its own to have filled it, though it was shown no app.
+	if data, _ := kv.Get(completeKey); len(data) == 1 && !standing.Site.HidesFrom(max(level.Level(data[0]), level.Hiding)) {
 		standing.Complete = known.Unsure
 	}
 	return standing
@@ -44,11 +47,16 @@ func storedStanding(kv disk.Reader) Standing {
 
 // NoteLevel takes word of the site's level, which never falls, and passes it on.
 func NoteLevel(k *Keeper, site level.Level) {
-	if site <= k.standing.Site || !site.HidesFrom(level.Previous) {
+	if site <= k.standing.Site || !site.Hides() {
 		return
 	}
 	k.standing.Site = site
-	k.save(&disk.Batch{Changes: []disk.Change{{Key: levelKey, Value: []byte{byte(site)}}}}, func() {})
+	var batch disk.Batch
+	batch.Set(levelKey, []byte{byte(site)})
+	if k.standing.Complete != known.Empty {
+		markComplete(&batch)
+	}
+	k.save(&batch, func() {})
 	k.startOver()
 	for _, p := range k.peers {
 		k.send(p, packet{})
@@ -79,6 +87,7 @@ func screen(k *Keeper, from *peer, m *packet) {
 	NoteLevel(k, m.Site)
 	from.standing = m.Standing
 	if Hides(k, m.Program) {
+		m.Completes = false
 		maps.DeleteFunc(m.Value.Apps, func(app string, _ known.App) bool { return isHidden(app) })
 	}
 }
@@ -88,7 +97,7 @@ func forHidden(k *Keeper, answer known.Answer, standing Standing) known.Answer {
 	switch {
 	case Hides(k, standing.Program):
 		return known.Answer{Trust: known.Empty}
-	case Hides(k, level.Previous):
+	case k.standing.Site.Hides():
 		answer.Trust = min(answer.Trust, standing.Complete)
 	}
 	return answer
@@ -96,7 +105,8 @@ func forHidden(k *Keeper, answer known.Answer, standing Standing) known.Answer {
 
 // incomplete reports whether a look that counts for those apps would make a peer sure of them.
 func (p *peer) incomplete() bool {
-	return p.standing.Program > level.Previous && p.standing.Complete != known.Sure && !p.completed
+	shown := p.standing.Program >= max(p.standing.Site, level.Hiding)
+	return shown && p.standing.Complete != known.Sure && !p.completed
 }
 
 // gapPatience is how long silent keepers have to return, before the ground is asked in their place.

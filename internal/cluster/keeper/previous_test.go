@@ -151,3 +151,25 @@ func TestARecordOfAnAppWaitsUntilEnoughKeepersAreUpgraded(t *testing.T) {
 		t.Errorf("whether it waited, and whether it is recorded: %s", got)
 	}
 }
+
+// Release 4.0 at a site of the fifth level is shown no app, and yet notes that a look of its own has filled it.
+func TestADiskThatAProgramOfTheFourthLevelCallsCompleteCountsOnlyIfItWasSoBeforeTheRaise(t *testing.T) {
+	s := newSite(t, 1, 1)
+	s.record(s.nodes[0].keeper, func() {})
+	s.Run(time.Minute)
+	n := s.nodes[1]
+	kv := n.Process().KV()
+	markedByFourth := func() { kv.Write(&disk.Batch{Changes: []disk.Change{{Key: completeKey, Value: []byte{1}}}}) }
+	markedByFourth()
+	NoteLevel(n.keeper, level.Fifth)
+	s.Run(time.Minute)
+	before := storedStanding(kv).Complete
+	markedByFourth()
+	if after := storedStanding(kv).Complete; before != known.Unsure || after != known.Empty {
+		t.Errorf("a mark from before the raise gives %v, and a later one %v", before, after)
+	}
+	fromFourth := packet{Standing: Standing{Program: level.Fourth}, Completes: true}
+	if screen(n.keeper, &peer{}, &fromFourth); fromFourth.Completes {
+		t.Error("that program's word makes another keeper complete")
+	}
+}

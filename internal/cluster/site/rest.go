@@ -56,10 +56,9 @@ func newDoubt(o *Office, now int64) known.Doubt {
 
 // forLog is an answer as the log has it, where an older controller may read it.
 func forLog(k *keeper.Keeper, answer message.Epoch) message.Epoch {
-	if !keeper.Hides(k, level.Previous) {
-		return answer
+	public := slices.DeleteFunc(slices.Clone(answer.Floors), func(floor message.Floor) bool { return !message.Public(floor.App) })
+	for range keeper.Level(k).Wrappings() {
+		answer = message.Epoch{Request: answer.Request, Floors: public, Sealed: new(answer)}
 	}
-	note := message.Epoch{Request: answer.Request, Sealed: &answer}
-	note.Floors = slices.DeleteFunc(slices.Clone(answer.Floors), func(floor message.Floor) bool { return !message.Public(floor.App) })
-	return note
+	return answer
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"time"
 
-	"lodestar/api"
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/dtn/fleet"
 	"lodestar/internal/platform/units"
@@ -36,7 +35,7 @@ func compareCarriers(d *Draft, old message.Charter, facts Facts, now time.Time) 
 			used[b.Carrier.Name] += bytes
 		}
 	}
-	seen, hubs := map[string]bool{}, newRoster(d.Charter.Members)
+	seen := map[string]bool{}
 	for _, member := range d.Charter.Members {
 		for _, c := range carriersOf(member) {
 			before, known := was[c.Name]
@@ -46,9 +45,6 @@ func compareCarriers(d *Draft, old message.Charter, facts Facts, now time.Time) 
 			seen[c.Name] = true
 			if c == before {
 				continue
-			}
-			if err := checkCarrierLevel(c, hubs, old); err != nil {
-				return api.Errorf(api.Conflict, "%v", err)
 			}
 			if !known {
 				d.change("add carrier %s, from %s: %s", c.Name, d.name(c.Hub), termsOf(c))

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"testing"
 
-	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/spec"
 )
 
@@ -25,14 +24,5 @@ func TestAChangeOfACarriersTermsIsOneChange(t *testing.T) {
 		if draft, err := r.apply(file(onCarrier(t, step.terms))); err != nil || !slices.Equal(draft.Changes, step.want) {
 			t.Errorf("%s gives %q, %v", step.terms, draft.Changes, err)
 		}
-	}
-}
-
-func TestACarrierNeedsTheFourthLevelAtTheGroundAndItsHub(t *testing.T) {
-	for i, name := range []string{"ground", "hub"} {
-		r := start(ships(t))
-		r.charter.Members[i].Level = level.Third
-		_, err := r.apply(file(onCarrier(t, "rate: 1MB/s")))
-		expect(t, name, err, "levels raise "+name)
 	}
 }

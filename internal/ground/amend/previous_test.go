@@ -18,10 +18,10 @@ func TestAFleetIsRefusedPastTheLimitOfItsGroundsLevel(t *testing.T) {
 		sites   int
 		refusal string
 	}{
-		{level.Previous, 10_001, "levels raise ground"},
+		{level.Third, 10_001, "levels raise ground"},
 		{level.Top, 50_001, "at most 50000"},
 		// These pass the limit, and are refused only for the keys that they lack.
-		{level.Previous, 10_000, "run init again"},
+		{level.Third, 10_000, "run init again"},
 		{level.Top, 50_000, "run init again"},
 	} {
 		old, charter := fleet(t)

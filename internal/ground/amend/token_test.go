@@ -167,7 +167,7 @@ func TestOnlyTheRootAddsASite(t *testing.T) {
 	expect(t, "as init wrote it", err, "")
 
 	earlier := start(ships(t))
-	earlier.charter.Members[0].Level = level.Previous
+	earlier.charter.Members[0].Level = level.Third
 	_, err = earlier.apply(unsigned)
 	expect(t, "as 3.1 wrote it, at its level", err, "")
 }

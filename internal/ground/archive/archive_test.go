@@ -16,7 +16,6 @@ import (
 	"lodestar/internal/logbook/binder"
 	"lodestar/internal/logbook/recorder"
 	"lodestar/internal/platform/lan"
-	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/wire"
 )
@@ -37,7 +36,6 @@ type rig struct {
 	away                  []logbook.Absence
 
 	room, limit, crossed int64
-	level                level.Level
 	loss                 float64
 	forward              func(logbook.Series) error
 }
@@ -75,7 +73,6 @@ func newRig(seed uint64, limit int64) *rig {
 			r.links[i] = &link{rig: r, process: p}
 			r.binders[i] = binder.New(binder.Config{
 				Loop: p, KV: p.KV(), Net: p.Net(), Link: r.links[i], Limit: func() int64 { return limit }, Away: func() []logbook.Absence { return r.away },
-				Level:       func() level.Level { return r.level },
 				Unnoticed:   10 * time.Second,
 				Acknowledge: func(_ int, seq uint64) { r.recorder.Acknowledge(logbook.Ack{Seq: seq, Time: p.Now().Unix()}) },
 			})
@@ -265,7 +262,7 @@ func TestAnAppThatFloodsHidesNoOtherAndIsOneLine(t *testing.T) {
 
 func TestAShortWindowBringsTheExtremesAndTheMinutesAroundAnEvent(t *testing.T) {
 	t.Parallel()
-	r := newRig(1, 1<<30)
+	r := newSparingRig()
 	r.room = 0
 	r.sampleFor(95, 200)
 	r.recorder.Note(logbook.Event{Kind: logbook.OutOfMemory, Source: "machine/0", App: "app7"})
@@ -275,7 +272,7 @@ func TestAShortWindowBringsTheExtremesAndTheMinutesAroundAnEvent(t *testing.T) {
 	r.Run(time.Second)
 	r.room = 0
 	r.Run(time.Minute)
-	for app, want := range map[string][2]int{"app7": {20, 24}, "app8": {4, 4}} {
+	for app, want := range map[string][2]int{"app7": {26, 30}, "app8": {10, 10}} { // with six that are its first
 		q := r.question()
 		q.App, q.To = app, q.From+2*3600-1
 		if got := Plots(r.replicas[0].Process().KV(), q)[0].Series[0].Times; len(got) < want[0] || len(got) > want[1] || r.crossed > 22_000 {

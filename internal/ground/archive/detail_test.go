@@ -8,15 +8,13 @@ import (
 
 	"lodestar/internal/logbook"
 	"lodestar/internal/logbook/shelf"
-	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/wire"
 )
 
-// newSparingRig is of the level at which sites hold detail back. Its ground forwards nothing.
+// newSparingRig has a ground that forwards nothing, and so asks for no detail.
 func newSparingRig() *rig {
 	r := newRig(1, 1<<30)
-	r.level = level.Fourth
 	for _, a := range r.archives {
 		a.Lead(nil)
 		a.config.Forward = nil
@@ -74,7 +72,7 @@ func TestARequestForDetailThatOvertakesAnotherBringsBoth(t *testing.T) {
 func TestAGroundThatForwardsSamplesIsSentThemAllByEveryLeader(t *testing.T) {
 	t.Parallel()
 	r, forwarded := newRig(1, 1<<30), map[int64]bool{}
-	r.level, r.forward = level.Fourth, func(series logbook.Series) error {
+	r.forward = func(series logbook.Series) error {
 		for _, samples := range series {
 			for _, s := range samples {
 				forwarded[s.Time] = true

@@ -173,7 +173,6 @@ func (q *Queue[W]) start(b *Build[W], chosen choice, team crew) {
 	q.lastID++
 	a := &attempt[W]{id: q.lastID, build: b, order: chosen.order, crew: team, began: q.Links.Now(), takes: chosen.Make, chosen: chosen}
 	a.order.Urgent, a.order.Builder = b.class() == message.Urgent, maker.address
-	a.order.Format = formatFor(a.order, maker)
 	// The draw is made only now, since a build may be placed many times before it begins.
 	if b.priority() == message.Urgent || b.ForUrgent || a.checker.address != "" && q.Loop.Rand().IntN(sampled) == 0 {
 		a.checker = a.replica

@@ -129,8 +129,6 @@ func (r repeater) mayRepeat(pair *Pair, origin Generation) bool {
 		return false
 	case r.l.Missed(pair) >= step.Generation, !app.RevertsWithGroup():
 		return false
-	case !pair.RevertedWithGroup(step) && !takesRepeats(r.l.fleet.Level(pair.Cluster)):
-		return false
 	case cmp.Or(r.caller.Check(api.Deployer, pair.App, target), r.caller.CheckPrivilege(pair.App, origin.Spec, target)) != nil:
 		return false
 	}

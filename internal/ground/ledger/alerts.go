@@ -345,7 +345,7 @@ func takeOutOfTurn(u *update, hook *Webhook, serial uint64) {
 	if len(passed) == 0 {
 		hook.Failure = ""
 	}
-	notePassing(u, hook, passed, taken)
+	hook.Passing = max(hook.Passing, taken.Serial())
 	u.dequeue(hook, hook.First)
 }
 

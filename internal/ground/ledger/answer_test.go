@@ -42,27 +42,6 @@ func floorsOf(answer message.Epoch) map[string]uint64 {
 	return floors
 }
 
-func TestFromTheFourthLevelAnOlderProgramIsToldOnlyOfTheUpgradeThatRan(t *testing.T) {
-	t.Parallel()
-	whole := map[string]uint64{spec.SelfApp: 2, lt.App: 1}
-	equal(t, "the floors at level 3", floorsOf(answerForProgram(heldAndUpgraded(level.Third), level.First, 1)), whole)
-
-	d := heldAndUpgraded(level.Fourth)
-	for term, program := range []level.Level{level.First, level.Fourth} {
-		answer := answerForProgram(d, program, uint64(term+1))
-		equal(t, "the holds that an older program reads", len(answer.Holds), 0)
-		if program == level.First {
-			equal(t, "its floors", floorsOf(answer), map[string]uint64{spec.SelfApp: 1, message.Rest: answer.Epoch})
-		} else {
-			equal(t, "the nonce that an older program reads", answer.Nonce, 0)
-			equal(t, "the upgraded program's floors", floorsOf(answer.Unseal()), whole)
-			equal(t, "its hold", answer.Unseal().Holds[""], "docking")
-		}
-	}
-	answerForProgram(d, level.Fourth, 3)
-	equal(t, "the answers, after a repeat", len(d.Site("a").Offers), 2)
-}
-
 func TestASiteThatAsksAgainFromTheImageOfAnAnsweredDiskHasGoneBack(t *testing.T) {
 	t.Parallel()
 	d := lt.New()
@@ -81,4 +60,21 @@ func TestASiteThatAsksAgainFromTheImageOfAnAnsweredDiskHasGoneBack(t *testing.T)
 	equal(t, "at a later override", ask(5, 7, answer.Epoch).WentBack, false)
 	equal(t, "from the image", ask(7, 7, 0).WentBack, true)
 	equal(t, "from a new disk", ask(9, 8, 0).WentBack, false)
+}
+
+func TestAnOlderProgramIsToldOnlyOfTheUpgradeThatRan(t *testing.T) {
+	t.Parallel()
+	for at, older := range map[level.Level]level.Level{level.Third: level.First, level.Fourth: level.First, level.Fifth: level.Fourth} {
+		d := heldAndUpgraded(at)
+		answer := answerForProgram(d, older, 1)
+		equal(t, "the holds that an older program reads", len(answer.Unseal().Holds), 0)
+		equal(t, "its floors", floorsOf(answer), map[string]uint64{spec.SelfApp: 1, message.Rest: answer.Epoch})
+
+		answer = answerForProgram(d, level.Top, 2)
+		equal(t, "the nonce that an older program reads", answer.Nonce, 0)
+		equal(t, "the upgraded program's floors", floorsOf(answer.Unseal()), map[string]uint64{spec.SelfApp: 2, lt.App: 1})
+		equal(t, "its hold", answer.Unseal().Holds[""], "docking")
+		answerForProgram(d, level.Top, 3)
+		equal(t, "the answers, after a repeat", len(d.Site("a").Offers), 2)
+	}
 }

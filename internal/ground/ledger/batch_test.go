@@ -7,7 +7,6 @@ import (
 	"lodestar/api"
 	"lodestar/internal/ground/ledger"
 	lt "lodestar/internal/ground/ledger/ledgertest"
-	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 	"lodestar/internal/protocol/wire"
@@ -214,19 +213,4 @@ func TestARestoredGroundRepeatsNothingThatMayHaveBeenPaused(t *testing.T) {
 	hearOfDB(d, failedDB)
 	change(d, member("db", 13, onA))
 	equal(t, "the waiting user", d.Latest(lt.App), 2)
-}
-
-func TestASiteOfTheLastReleaseIsSentARepeatOnlyOnceItsRevertIsKnown(t *testing.T) {
-	t.Parallel()
-	for _, reverted := range []bool{false, true} {
-		d := lt.NewAt(level.Third)
-		for version := 1; version <= 2; version++ {
-			change(d, member("db", 10+version, onA), member(lt.App, version, onA, "db"))
-		}
-		if reverted {
-			hearOfDB(d, message.AppStatus{Generation: 2, State: message.Failed, Cause: message.WithGroup})
-		}
-		change(d, member(lt.App, 3, onA, "db"))
-		equal(t, "whether it is repeated", d.Latest("db") == 3, reverted)
-	}
 }

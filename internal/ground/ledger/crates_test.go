@@ -175,7 +175,7 @@ func TestAnIntentWithARestoreDatesItsPurgeAndMarksItsBox(t *testing.T) {
 	d.Hear("a", message.Report{Epoch: 2, Apps: []message.AppStatus{{App: lt.App, Generation: 2, State: message.Removed, Outcomes: outcomes}}})
 	d.Submit(db)
 	pair := d.Pair("a", lt.App)
-	if dumps := d.IntentToSend(pair, pair.Newest()).Unguard().Dumps; dumps.PurgedAt != 1234 || dumps.Newest.Order != 7 {
+	if dumps := d.IntentToSend(pair, pair.Newest()).Unseal().Dumps; dumps.PurgedAt != 1234 || dumps.Newest.Order != 7 {
 		t.Errorf("it has %+v", dumps)
 	}
 }

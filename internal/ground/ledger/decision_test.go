@@ -160,7 +160,7 @@ func TestALargeDecisionTakesEffectWholeOrNotAtAll(t *testing.T) {
 
 func TestARepetitiveDecisionIsPackedOnlyForReplicasThatReadThat(t *testing.T) {
 	t.Parallel()
-	for at, packed := range map[level.Level]bool{level.Previous: false, level.Top: true} {
+	for at, packed := range map[level.Level]bool{level.Third: false, level.Top: true} {
 		d, large := lt.NewAt(at), lt.Deploy(1, "a")
 		large.Message = strings.Repeat("x", replica.MaxCommand/2)
 		entries := decide(d, submitting(large))

@@ -18,13 +18,18 @@ const (
 	fourthFormat
 	// fifthFormat comes with level.Fourth.
 	fifthFormat
+	// sixthFormat comes with level.Fifth.
+	sixthFormat
 
-	topFormat = fifthFormat
+	topFormat = sixthFormat
 )
 
 // Level is the lowest at which a replica reads the format.
 func (f Format) Level() level.Level {
-	if f >= fifthFormat {
+	switch {
+	case f >= sixthFormat:
+		return level.Fifth
+	case f == fifthFormat:
 		return level.Fourth
 	}
 	return level.Third
@@ -42,7 +47,10 @@ type Need struct {
 
 // Needs gives what the command needs.
 func (c Command) Needs() Need {
-	if c.Level() >= level.Fourth {
+	if c.Level() >= level.Fifth {
+		return Need{sixthFormat, "raising the ground's level"}
+	}
+	if c.Level() == level.Fourth {
 		return Need{fifthFormat, "raising the ground's level"}
 	}
 	if c.Part != nil && (c.Part.Long || c.Part.Packed) {

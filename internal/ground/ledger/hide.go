@@ -6,8 +6,8 @@ import (
 	"lodestar/internal/protocol/spec"
 )
 
-// A wiped node runs its installed package, which may be of any release from 2.0 on. From the fourth
-// level, such a program can read only the upgrade that its site had settled on.
+// A wiped node runs its installed package, which may be of any release from 2.0 on. Such a program,
+// if it is below its site's level, can read only the upgrade that its site had settled on.
 
 // settledUpgrade is the last step of Lodestar's own pair that ran, or nil if the site is on its installed program.
 func settledUpgrade(pair *Pair) *Step {
@@ -35,10 +35,10 @@ func hadBegun(pair *Pair, step Step) bool {
 // conceal gives an intent its form for a site of some level. A relay has no apps, calendar or crew, so nothing is kept from it.
 func conceal(intent message.Intent, pair *Pair, step Step, site level.Level) message.Intent {
 	switch {
-	case !site.HidesFrom(level.Previous), pair.site.RelayOrGround:
-		return intent.Guard(site)
+	case pair.site.RelayOrGround:
+		return intent
 	case !message.Public(pair.App):
-		return intent.Seal()
+		return intent.Seal(site)
 	}
 	settled := settledUpgrade(pair)
 	// A machine that has kept its disk may remember a later step, and an older program then begins nothing below that.
@@ -50,7 +50,7 @@ func conceal(intent message.Intent, pair *Pair, step Step, site level.Level) mes
 		intent.Held, intent.Calendar = nil, message.Calendar{}
 	case settled == nil, pair.site.Hidden && (unrestrained || cannotRepeat(pair, *settled)):
 	default:
-		return intent.Seal()
+		return intent.Seal(site)
 	}
 	return intent
 }

@@ -18,9 +18,9 @@ func readByOlder(t *testing.T, d *lt.Fixture, app string) (generations []uint64)
 	pair := d.Pair("a", app)
 	for _, step := range d.Offered(pair) {
 		sent, _ := wire.Decode[message.Intent](wire.Encode(d.IntentToSend(pair, *step)))
-		equal(t, "what this program reads", sent.Unguard().Hash(), step.Hash)
+		equal(t, "what this program reads", sent.Unseal().Hash(), step.Hash)
 		sent.Sealed = nil
-		if read := sent.Unguard(); read.App != "" {
+		if read := sent.Unseal(); read.App != "" {
 			generations = append(generations, read.Generation)
 		}
 	}
@@ -96,11 +96,12 @@ func TestAnOlderProgramIsShownEachUpgradeThatAMachineMayRemember(t *testing.T) {
 	}
 }
 
-func TestASiteThatIsNotRaisedReadsEveryIntent(t *testing.T) {
+// A restore of an old backup lowers a site's level, and a wiped node there may have the package of 3.0.
+func TestAnOlderProgramReadsNoIntentThoughTheGroundHasLostItsSitesRaise(t *testing.T) {
 	t.Parallel()
-	d := lt.NewAt(level.Previous)
-	saved(t, d.Submit(lt.Deploy(1, "a")), 1)
-	equal(t, "the intents", readByOlder(t, d, lt.App), []uint64{1})
-	d.Do(ledger.Command{Caller: &lt.Admin, Amend: &ledger.Amendment{Fleet: lt.Fleet(), Charter: new(lt.Charter(level.Top))}})
-	equal(t, "the intents after a raise", readByOlder(t, d, lt.App), []uint64(nil))
+	for _, at := range []level.Level{level.Third, level.Fourth, level.Fifth} {
+		d := lt.NewAt(at)
+		saved(t, d.Submit(lt.Deploy(1, "a")), 1)
+		equal(t, "the intents", readByOlder(t, d, lt.App), []uint64(nil))
+	}
 }

@@ -12,6 +12,10 @@ import (
 // Level is a site's.
 func (f *Fleet) Level(site string) level.Level { return f.levels[site] }
 
+// Served is the level by which a site is sent its work. After a restore of an old backup, or once every program was replaced
+// by hand, its Level can be lower. No program older than the previous release runs its apps even then.
+func (f *Fleet) Served(site string) level.Level { return max(f.levels[site], level.Previous) }
+
 // CheckLevels refuses a deploy that one of its sites would misread, by skipping
 // a field that it does not know, and a removal that may take one below its level.
 func (l *Ledger) CheckLevels(submission api.Submission, sites []string) *api.Error {
@@ -32,7 +36,7 @@ func (l *Ledger) CheckLevels(submission api.Submission, sites []string) *api.Err
 		if submission.App == spec.SelfApp && needed > level.Second {
 			return api.Errorf(api.Invalid, "%s cannot be used in an upgrade, which every version must be able to read", field)
 		}
-		if has := l.fleet.Level(name); needed > max(has, level.Previous) {
+		if has := l.fleet.Level(name); needed > l.fleet.Served(name) {
 			return api.Errorf(api.Conflict, "%s needs level %v, and %s has level %v; upgrade it, and run `lodestar levels raise %s`", field, needed, name, has, name)
 		}
 	}
@@ -71,7 +75,7 @@ func (u *update) raiseLevels(next message.Charter) *api.Error {
 		u.saveSite(pair.site)
 	}
 	for _, member := range next.Members {
-		if site := u.sites[member.Name]; site != nil && member.Level > max(u.fleet.Level(member.Name), level.Previous) {
+		if site := u.sites[member.Name]; site != nil && member.Level > u.fleet.Served(member.Name) {
 			u.noteLostUpgrade(site)
 		}
 	}

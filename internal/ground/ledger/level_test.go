@@ -25,7 +25,7 @@ func TestASpecThatASiteWouldMisreadIsRefusedUntilItIsRaised(t *testing.T) {
 		t.Fatal(refusal)
 	}
 	later.Spec.Runtime = "later"
-	if refusal := d.CheckLevels(later, []string{"a"}); refusal == nil || !strings.Contains(refusal.Message, "spec.runtime needs level 4, and a has level 3") {
+	if refusal := d.CheckLevels(later, []string{"a"}); refusal == nil || !strings.Contains(refusal.Message, "spec.runtime needs level 5, and a has level 4") {
 		t.Fatal(refusal)
 	}
 	if refusal := raiseAll(d); refusal != nil || d.CheckLevels(later, []string{"a"}) != nil {
@@ -111,18 +111,5 @@ func TestALedgerThatHasLostARaiseRemovesNoUpgrade(t *testing.T) {
 		if refusal := d.Submit(removal).Refusal; refusal == nil || !strings.Contains(refusal.Message, "cannot go back") {
 			t.Errorf("raised again (the backup has the upgrade: %v): %v", knowsUpgrade, refusal)
 		}
-	}
-}
-
-func TestASearchOfLogsIsRefusedUntilItsSiteIsRaised(t *testing.T) {
-	t.Parallel()
-	d, deploy := lt.NewAt(level.Previous), lt.Deploy(1, "a")
-	d.Submit(deploy)
-	search := ledger.Command{Caller: &lt.Admin, Ask: &api.OneOff{Action: "logs", App: deploy.App, Targets: deploy.Targets, Match: "error"}}
-	if refusal := d.Do(search).Refusal; refusal == nil || !strings.Contains(refusal.Message, "a pattern or a time needs level 4") {
-		t.Fatal(refusal)
-	}
-	if refusal := raiseAll(d); refusal != nil || d.Do(search).Refusal != nil {
-		t.Fatalf("after the raise (%v): %v", refusal, d.Do(search).Refusal)
 	}
 }

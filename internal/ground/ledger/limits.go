@@ -2,8 +2,6 @@ package ledger
 
 import (
 	"lodestar/api"
-	"lodestar/internal/protocol/level"
-	"lodestar/internal/protocol/spec"
 )
 
 // The limits of one ground, set above the largest fleet that it has been timed with. Every
@@ -29,20 +27,19 @@ func (l *Ledger) CheckLimits(submission api.Submission, clusters []string) *api.
 			return api.Errorf(api.OverQuota, "%s has %d apps, which is the most for one cluster; remove one with --purge", cluster, MaxAppsOfCluster)
 		}
 	}
-	ground := l.fleet.Level(spec.GroundName)
-	if added == 0 || checkRows(l.Pairs(), added, ground) == nil {
+	if added == 0 || checkRows(l.Pairs(), added) == nil {
 		return nil
 	}
 	pairs := 0
 	for _, app := range l.apps {
 		pairs += l.extentOf(app).counted
 	}
-	return checkRows(pairs, added, ground)
+	return checkRows(pairs, added)
 }
 
-func checkRows(pairs, added int, ground level.Level) *api.Error {
-	if most, raise := mostPairs(ground); pairs+added > most {
-		return api.Errorf(api.OverQuota, "status has %d rows, this would add %d, and one ground holds at most %d; remove an app with --purge%s", pairs, added, most, raise)
+func checkRows(pairs, added int) *api.Error {
+	if pairs+added > MaxPairs {
+		return api.Errorf(api.OverQuota, "status has %d rows, this would add %d, and one ground holds at most %d; remove an app with --purge", pairs, added, MaxPairs)
 	}
 	return nil
 }

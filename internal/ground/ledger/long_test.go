@@ -22,7 +22,7 @@ func TestAFleetAndAPlanThatNoEntryHoldsTogetherTakeEffectWholeOrNotAtAll(t *test
 	const most = replica.MaxCommand
 	d := &lt.Fixture{Ledger: ledger.New(func(ledger.Change) {}), State: lt.State{}}
 	d.Load(d.State)
-	equal(t, "the entries for a ground that may go back", len(ledger.Entries(d.Ledger, wideFounding(level.Previous, most/4, most))), 1)
+	equal(t, "the entries for a ledger of the third level", len(ledger.Entries(d.Ledger, wideFounding(level.Third, most/4, most))), 1)
 	equal(t, "the entries for a fleet that no record holds", len(ledger.Entries(d.Ledger, wideFounding(level.Top, most, 0))), 1)
 
 	entries := ledger.Entries(d.Ledger, wideFounding(level.Top, most/4, most))

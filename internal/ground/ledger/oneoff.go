@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"cmp"
 	"iter"
 	"slices"
 
@@ -86,9 +85,9 @@ func (u *update) oneOffTargets(request message.Request) (clusters []string, refu
 		return clusters, checkBreak(*u.Caller, request.App, clusters)
 	}
 	if request.Action == message.Fetch {
-		return clusters, cmp.Or(checkFetchesVolumes(u, request, clusters), checkFetch(u, clusters))
+		return clusters, checkFetch(u, clusters)
 	}
-	return clusters, checkSearches(u, clusters)
+	return clusters, nil
 }
 
 func (u *update) reply() {

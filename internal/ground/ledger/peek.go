@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"cmp"
 	"slices"
 
 	"lodestar/internal/platform/disk"
@@ -32,15 +31,4 @@ func HasGoodUpgrade(kv disk.Reader) bool {
 		}
 	}
 	return false
-}
-
-// SettledVersion reads a stopped replica's KV for the version of a site's program. It is empty if
-// that may be only a package that will be upgraded again. told is any report that has passed the ledger by.
-func SettledVersion(kv disk.Reader, name string, told message.Report) string {
-	data, _ := replica.Peek(kv, Tag, sitePrefix+name)
-	site, _ := wire.DecodeOwn[Site](data)
-	if site.Upgraded {
-		return ""
-	}
-	return cmp.Or(told.Version, site.Report.Version)
 }

@@ -21,13 +21,13 @@ func (p *Pair) Behind() (release digest.Sum, largest int64, ok bool) {
 }
 
 // shortcutOf is the Shortcut of a release that is about to be held.
-func shortcutOf(pair *Pair, measure Measure, samplesRivals bool) int64 {
+func shortcutOf(pair *Pair, measure Measure) int64 {
 	held, passed, behind := pair.Behind()
 	usual, _ := pair.Base()
 	fromHeld, _ := measure.addedTo(held)
 	fromUsual, _ := measure.addedTo(usual)
 	guess := measure.guessFrom(held)
-	eachSampled := samplesRivals && guess > 0 && guess != measure.guessFrom(usual)
+	eachSampled := guess > 0 && guess != measure.guessFrom(usual)
 	if fromHeld == fromUsual && !eachSampled {
 		guess = max(guess, fromHeld)
 	}

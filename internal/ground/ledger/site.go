@@ -56,8 +56,6 @@ type Site struct {
 	Regressed uint64 `cbor:"220,keyasint,omitempty"`
 	// Retirements are those that it has answered, and of which no report has told yet.
 	Retirements []message.Request `cbor:"380,keyasint,omitempty"`
-	// Upgraded is set if it ran a later release than 3.0 when a generation of Lodestar had last settled there.
-	Upgraded bool `cbor:"580,keyasint,omitempty"`
 	// Hidden is set if Report was made by a program that is shown only its upgrade. It then says nothing of other apps.
 	Hidden bool `cbor:"820,keyasint,omitempty"`
 

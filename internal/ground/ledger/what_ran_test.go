@@ -2,7 +2,6 @@ package ledger_test
 
 import (
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -10,7 +9,6 @@ import (
 	"lodestar/internal/content/digest"
 	"lodestar/internal/ground/ledger"
 	lt "lodestar/internal/ground/ledger/ledgertest"
-	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 )
@@ -122,23 +120,6 @@ func TestAPausedDeployThatACancellationSupersedesCannotSeemToResume(t *testing.T
 	refused(t, steer(d, api.Resume, 2, "a"), api.Conflict, "submit it again")
 }
 
-func TestASiteOfThePreviousReleaseChoosesOnlyWhereItsLastGoodReleaseIsRight(t *testing.T) {
-	t.Parallel()
-	for script, want := range map[string]string{
-		"deploy 1, runs, deploy 2, pause, deploy 3":                   "last good",
-		"deploy 1 probation, runs, deploy 2, pause, deploy 3":         "refused",
-		"deploy 1, runs, deploy 2 probation, pause, deploy 3":         "refused",
-		"deploy 1, runs, deploy 2 hold, pause, deploy 3":              "refused",
-		"deploy 1, runs, deploy 2, pause, deploy 3, cancel, deploy 4": "refused",
-	} {
-		for _, command := range []string{"rollback", "cancel"} {
-			d := lt.NewAt(level.Third)
-			play(t, d, script)
-			equal(t, script+", "+command, choice(d, d.Submit(order(d, command))), want)
-		}
-	}
-}
-
 func TestADeployMayHaveRunSinceItWasReportedWaiting(t *testing.T) {
 	t.Parallel()
 	for _, reason := range []message.Reason{message.ForCrew, message.ForGroup} {
@@ -147,20 +128,6 @@ func TestADeployMayHaveRunSinceItWasReportedWaiting(t *testing.T) {
 		d.Hear("a", message.Report{Apps: []message.AppStatus{{App: lt.App, Generation: 1, State: message.Running, Waiting: []message.Waiting{{Generation: 2, Reason: reason}}}}})
 		play(t, d, "deploy 3")
 		equal(t, "the rollback", choice(d, d.Submit(order(d, "rollback"))), "last good")
-	}
-}
-
-func TestARollbackPastAStagedDeployIsRefusedWhereTheSiteCannotChoose(t *testing.T) {
-	t.Parallel()
-	d := lt.NewAt(level.Third)
-	play(t, d, "deploy 1, runs")
-	staged := order(d, "deploy 2 at 5")
-	staged.Spec.Rollout.Probation = spec.Duration(time.Hour)
-	d.Submit(staged)
-	play(t, d, "deploy 3")
-	refusal := d.Submit(order(d, "rollback")).Refusal
-	if refusal == nil || !strings.Contains(refusal.Error(), "`rollback --to 1` returns to what is known; staged generation 2 may begin") {
-		t.Errorf("the refusal: %v", refusal)
 	}
 }
 

@@ -31,7 +31,7 @@ func TestFilesThatWaitForAUserAreStuckOnlyIfTheirClusterSaysSo(t *testing.T) {
 	d := newRelayed(t)
 	d.Submit(lt.Deploy(1, "a"))
 	for _, stuck := range []bool{false, true} {
-		d.Hear("a", message.Report{Apps: []message.AppStatus{{App: lt.App, Generation: 1, State: message.RollingOut, Stuck: stuck, Note: "it waits for web, which uses it"}}})
+		d.Hear("a", message.Report{Apps: []message.AppStatus{{App: lt.App, Generation: 1, State: message.RollingOut, Stuck: stuck, Note: "it waits for web, which uses it", About: message.NoteAwaitsUser}}})
 		alerts, _ := d.view(lt.Admin).Alerts()
 		if slices.ContainsFunc(alerts, func(a api.Alert) bool { return a.Kind == api.RolloutStuck }) != stuck {
 			t.Errorf("stuck is %v, and the alerts are %+v", stuck, alerts)

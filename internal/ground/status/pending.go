@@ -48,8 +48,6 @@ func (v View) pending(pair *ledger.Pair, step ledger.Step) api.Wait {
 		return api.Wait{Kind: api.WaitGroundMute, Detail: v.Notice(), Halted: true}
 	case pair.IsBelowFloor():
 		return api.Wait{Kind: api.WaitBelowFloor, Halted: true}
-	case v.Ledger.AwaitsUpgrade(pair, step):
-		return api.Wait{Kind: api.WaitRepeatedUpgrade}
 	case step.Paused && pair.ReportedRevision(step.Generation) > step.Revision:
 		return api.Wait{Kind: api.WaitPauseOverruled}
 	case by != 0 && (v.pauseRaces(pair, step) || len(step.Wave.Gate) > 0 && !pair.Confirmed(pair.Newest())):

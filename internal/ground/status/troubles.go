@@ -25,7 +25,7 @@ func troublesOf(pair *ledger.Pair) (kinds []api.AlertKind) {
 	}
 	// A relay and the ground note each sound trial too, and so do Files, which say themselves when a user has them stuck.
 	note := pair.Shown.Status.Note
-	hindered := note != "" && !pair.Site().RelayOrGround && !pair.Shown.Status.NoteIs(message.NoteAwaitsUser)
+	hindered := note != "" && !pair.Site().RelayOrGround && pair.Shown.Status.About != message.NoteAwaitsUser
 	switch shown := pair.Shown.Status; {
 	case pair.Shown.Moment != nil && shown.State != message.Removed:
 		return []api.AlertKind{api.AppMissing}

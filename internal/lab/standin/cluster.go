@@ -86,7 +86,7 @@ func (c *cluster) changed() {
 }
 
 func (c *cluster) receiveIntent(whole message.Intent) {
-	whole = whole.Unguard()
+	whole = whole.Unseal()
 	intent := intent{whole.App, whole.Generation, whole.Revision, whole.Paused, whole.Release, whole.Keep, whole.Hash()}
 	a := c.apps[intent.App]
 	if a == nil {

@@ -18,7 +18,6 @@ import (
 	"lodestar/internal/platform/disk"
 	"lodestar/internal/platform/lan"
 	"lodestar/internal/platform/loop"
-	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
 )
 
@@ -56,8 +55,6 @@ type Config struct {
 	KV    disk.KV
 	Limit func() int64
 	Link  Link
-	// Level is the site's.
-	Level func() level.Level
 	// Net reaches the other controllers. A relay has none.
 	Net lan.Net
 	// Acknowledge tells a machine what is safe. OnDisks is called when Disks has changed. A relay needs neither.

@@ -82,7 +82,7 @@ func (d *detail) askedUntil(t int64) bool {
 }
 
 // withholds reports whether pages of Minutes go only if they are asked for.
-func (b *Binder) withholds() bool { return b.sparing() && !b.detail.askedUntil(b.now()) }
+func (b *Binder) withholds() bool { return !b.detail.askedUntil(b.now()) }
 
 // askedOf is the pages of Minutes that are asked for, by stream.
 func (b *Binder) askedOf() map[logbook.Stream]span.Set {

@@ -204,7 +204,7 @@ func (b *Binder) contents(streams []logbook.Stream, withSamples bool) *logbook.C
 			contents.Older.Pages += state.Held.Count()
 		}
 	}
-	contents.Withholds = b.sparing() && !b.detail.askedUntil(b.now()+int64(day/time.Second))
+	contents.Withholds = !b.detail.askedUntil(b.now() + int64(day/time.Second))
 	contents.Away, contents.Unnoticed = b.away(), int64(b.config.Unnoticed/time.Second)
 	return contents
 }

@@ -7,15 +7,14 @@ import (
 	"sync"
 )
 
-// releaseNumber is this program's number. Its first part is the highest level that the program has.
-// packaging/build reads this line.
-const releaseNumber = "4.0.0"
+// releaseNumber is this program's number. packaging/build reads this line.
+const releaseNumber = "4.1.0"
 
 // version is set by the linker in a packaged build.
 var version string
 
 // Version is the release's number, then when and from which commit it was built, if that is known:
-// 4.0.0+20270108.132531.g7d2481f.
+// 4.1.0+20270108.132531.g7d2481f.
 var Version = sync.OnceValue(func() string {
 	if version != "" {
 		return version

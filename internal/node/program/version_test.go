@@ -3,11 +3,8 @@ package program
 import (
 	"os"
 	"runtime/debug"
-	"strconv"
 	"strings"
 	"testing"
-
-	"lodestar/internal/protocol/level"
 )
 
 func TestAVersionBeginsWithItsReleasesNumber(t *testing.T) {
@@ -21,10 +18,7 @@ func TestAVersionBeginsWithItsReleasesNumber(t *testing.T) {
 	}
 }
 
-func TestTheReleasesNumberIsItsLevelAndHeadsTheChangelog(t *testing.T) {
-	if !strings.HasPrefix(releaseNumber, strconv.Itoa(level.Top.Number())+".") {
-		t.Errorf("release %s has level %d", releaseNumber, level.Top.Number())
-	}
+func TestTheReleasesNumberHeadsTheChangelog(t *testing.T) {
 	changelog, err := os.ReadFile("../../../CHANGELOG.md")
 	if _, first, _ := strings.Cut(string(changelog), "\n## "); err != nil || !strings.HasPrefix(first, strings.TrimSuffix(releaseNumber, ".0")) {
 		t.Errorf("the changelog does not begin with %s: %v", releaseNumber, err)

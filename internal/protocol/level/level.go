@@ -26,16 +26,27 @@ const (
 	Third
 	// Fourth adds every format that release 3.1 cannot safely skip, and hides all but their upgrade from earlier programs.
 	Fourth
+	// Fifth adds every format that release 4.0 cannot safely skip.
+	Fifth
 
+	// Hiding is the lowest at which a site hides its apps from a program of a lower level.
+	Hiding = Fourth
 	// Previous is that of the release before this one, the oldest that this program runs beside.
-	Previous = Third
+	Previous = Fourth
 	// Top is the highest that this program has.
-	Top = Fourth
+	Top = Fifth
 )
+
+// Hides reports whether a site of this level hides its apps from any program.
+func (l Level) Hides() bool { return l >= Hiding }
 
 // HidesFrom reports whether a site of this level shows a program nothing but its upgrade. Such a program was
 // installed on a wiped node, and would misread the rest. One from before the fourth level states none, and so has First.
-func (l Level) HidesFrom(program Level) bool { return l >= Fourth && program < l }
+func (l Level) HidesFrom(program Level) bool { return l.Hides() && program < l }
+
+// Wrappings is how many times a site of this level has what it hides wrapped. A program
+// undoes only as many as its own level has, so a lower one finds nothing that it can read.
+func (l Level) Wrappings() int { return max(0, int(l)-int(Hiding)+1) }
 
 // String counts from 1, as users do.
 func (l Level) String() string { return strconv.Itoa(l.Number()) }

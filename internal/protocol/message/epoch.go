@@ -1,6 +1,7 @@
 package message
 
 import (
+	"cmp"
 	"slices"
 
 	"lodestar/internal/content/digest"
@@ -77,14 +78,19 @@ func (e Epoch) OnlyUpgrade() bool {
 	return slices.ContainsFunc(e.Floors, func(floor Floor) bool { return floor.App == Rest })
 }
 
-// Seal hides an answer from programs below the fourth level, which find no nonce in it. One of those could otherwise
+// Seal hides an answer from programs below its site's level, which find no nonce in it. One of those could otherwise
 // take it, since a doubt's nonce passes from one controller to the next.
-func (e Epoch) Seal() Epoch { return Epoch{Sealed: &e, Public: e.Public} }
+func (e Epoch) Seal(site level.Level) Epoch {
+	for range site.Wrappings() {
+		e = Epoch{Sealed: new(e), Public: e.Public}
+	}
+	return e
+}
 
 // Unseal undoes Seal.
 func (e Epoch) Unseal() Epoch {
-	if e.Sealed != nil {
-		return *e.Sealed
+	for range level.Top.Wrappings() {
+		e = *cmp.Or(e.Sealed, &e)
 	}
 	return e
 }

@@ -43,44 +43,46 @@ func (s AppStatus) Why() Cause {
 	return Outcome{State: s.State, Note: s.Note, Cause: s.Cause}.Why()
 }
 
-// Guard gives an intent for a raised site a form that release 2.0 drops, for having no app. A cluster that has lost its
-// disks runs its installed package for a while. That would skip the calendar, and store the spec without its later keys.
-// The ground sends the intent until the upgraded cluster has it. The upgrade itself must stay readable.
-func (i Intent) Guard(site level.Level) Intent {
-	if Public(i.App) || site < level.Third {
-		return i
+// Seal gives an intent a form that every program below its site's level drops, for having no app.
+func (i Intent) Seal(site level.Level) Intent {
+	for range site.Wrappings() {
+		i = Intent{Sealed: new(i)}
 	}
-	return Intent{Guarded: &i}
+	return i
 }
 
-// Seal gives an intent a form that every program below the fourth level drops, for having no app.
-func (i Intent) Seal() Intent { return Intent{Sealed: &i} }
+// Unseal undoes Seal. A relay may also hold an intent that was Guarded.
+func (i Intent) Unseal() Intent {
+	for range level.Top.Wrappings() {
+		i = *cmp.Or(i.Sealed, i.Guarded, &i)
+	}
+	return i
+}
 
-// Unguard undoes Guard and Seal.
-func (i Intent) Unguard() Intent { return *cmp.Or(i.Sealed, i.Guarded, &i) }
-
-// For is a request as a site of some level is sent it. From the fourth, one about an app is an array of one, which no
+// For is a request as a site of some level is sent it. One about an app is wrapped in arrays of one, which no
 // earlier program can decode. Under a new key, they would answer it as a request that has no ID.
 func (r Request) For(site level.Level) any {
-	if r.App == "" || !site.HidesFrom(level.Previous) {
-		return r
+	var sent any = r
+	if r.App == "" {
+		return sent
 	}
-	return []Request{r}
+	for range site.Wrappings() {
+		sent = []any{sent}
+	}
+	return sent
 }
 
-// UnmarshalCBOR reads both forms.
+// UnmarshalCBOR reads each form that For gives.
 func (r *Request) UnmarshalCBOR(data []byte) error {
 	const arrayOfOne = "\x81"
+	for range level.Top.Wrappings() {
+		data = bytes.TrimPrefix(data, []byte(arrayOfOne))
+	}
 	type fields Request // without this method
-	read, err := wire.Decode[fields](bytes.TrimPrefix(data, []byte(arrayOfOne)))
+	read, err := wire.Decode[fields](data)
 	*r = Request(read)
 	return err
 }
 
-// NoteIs reports whether a status has a note of some kind, even if release 3.1 worded it, which gives no code.
-func (s AppStatus) NoteIs(kind NoteKind) bool {
-	return s.About == kind || s.About == 0 && kind == NoteAwaitsUser && strings.Contains(s.Note, ", which uses it")
-}
-
-// TakesKeys is false for a site that may run release 3.1, which knows only its derived keys.
+// TakesKeys is false for a site that hides nothing from a package of 3.1, which knows only its derived keys.
 func (m Member) TakesKeys() bool { return m.Level >= level.Fourth }

@@ -32,7 +32,7 @@ func TestAContainersOwnKeysAreCheckedAndAreNoPrivilege(t *testing.T) {
 			err = file.Validate()
 		}
 		needed, _ := file.Spec.Level()
-		if want == "" && (err != nil || needed != level.Top || file.Spec.Privilege() != "") || want != "" && (err == nil || !strings.Contains(err.Error(), want)) {
+		if want == "" && (err != nil || needed != level.Previous || file.Spec.Privilege() != "") || want != "" && (err == nil || !strings.Contains(err.Error(), want)) {
 			t.Errorf("%s: level %v, %v", keys, needed, err)
 		}
 	}

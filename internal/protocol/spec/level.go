@@ -30,16 +30,18 @@ var upgradeFields = fields{
 // that is added later cannot be forgotten here: any other key that is set needs level.Top, unless
 // the field has the tag level:"any", which says that a site loses nothing by skipping it.
 var previousFields = fields{
-	reflect.TypeFor[App]():       {"130", "170", "290", "340", "390", "400", "410", "411"},
-	reflect.TypeFor[Resources](): {"430", "431"},
-	reflect.TypeFor[Rollout]():   {"300", "301", "302", "320", "430"},
-	reflect.TypeFor[Window]():    {"1", "2"},
-	reflect.TypeFor[Override]():  {"1", "2", "3", "4", "5", "6", "470", "471"},
-	reflect.TypeFor[Metrics]():   {"1", "2"},
-	reflect.TypeFor[Box]():       {"1", "2", "3", "4"},
-	reflect.TypeFor[Restore]():   {"1", "2", "3"},
-	reflect.TypeFor[Derived]():   {"1", "2", "3", "4"},
-	reflect.TypeFor[Run]():       {""},
+	reflect.TypeFor[App]():         {"130", "170", "290", "340", "390", "400", "410", "411", "620", "621", "622", "623", "625"},
+	reflect.TypeFor[Resources]():   {"430", "431"},
+	reflect.TypeFor[Rollout]():     {"300", "301", "302", "320", "430", "590"},
+	reflect.TypeFor[Window]():      {"1", "2"},
+	reflect.TypeFor[Override]():    {"1", "2", "3", "4", "5", "6", "470", "471", "620", "621"},
+	reflect.TypeFor[Metrics]():     {"1", "2"},
+	reflect.TypeFor[Box]():         {"1", "2", "3", "4"},
+	reflect.TypeFor[Restore]():     {"1", "2", "3"},
+	reflect.TypeFor[Derived]():     {"1", "2", "3", "4", "5", "6"},
+	reflect.TypeFor[Publication](): {"1", "2", "3"},
+	reflect.TypeFor[Logs]():        {"1"},
+	reflect.TypeFor[Run]():         {""},
 }
 
 // Level is the lowest at which a site runs the app as it is written, and field
@@ -49,14 +51,14 @@ func (a App) Level() (needed level.Level, field string) {
 	if !slices.Contains([]Runtime{"", Process, Container, Kubernetes, Self, OnlyFiles}, a.Runtime) {
 		return level.Top, "spec.runtime"
 	}
-	if len(OwnVolumes(a)) > 0 {
-		return level.Top, "a volume with no host"
-	}
 	if field := laterField(reflect.ValueOf(a), "spec", upgradeFields, previousFields); field != "" {
 		return level.Top, field
 	}
 	if field := laterField(reflect.ValueOf(a), "spec", upgradeFields); field != "" {
 		return level.Previous, field
+	}
+	if len(OwnVolumes(a)) > 0 {
+		return level.Previous, "a volume with no host"
 	}
 	if a.IsFiles() {
 		return level.Previous, "kind"

@@ -10,7 +10,7 @@ import (
 func TestMetricsAreChecked(t *testing.T) {
 	app := DefaultApp()
 	app.Command, app.Metrics = []string{"./serve"}, Metrics{HTTP: "/metrics", Keep: []string{"requests_total"}}
-	if needed, field := app.Level(); app.Validate() != nil || needed != level.Third || field != "spec.metrics" {
+	if needed, field := app.Level(); app.Validate() != nil || needed != level.Previous || field != "spec.metrics" {
 		t.Errorf("it needs level %v for %q: %v", needed, field, app.Validate())
 	}
 	for want, spoil := range map[string]func(*App){

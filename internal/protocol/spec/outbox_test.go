@@ -27,7 +27,7 @@ func TestAnOutboxNeedsSoundTermsAndTheTopLevel(t *testing.T) {
 		}
 	}
 	file, err := parse("outbox: {dumps: , science: {priority: bulk, limit: 200GB, within: 7d}}")
-	if needed, _ := file.Spec.Level(); err != nil || needed != level.Third || len(file.Spec.Outbox) != 2 || file.Spec.Outbox["science"].Room() != 200e9 {
+	if needed, _ := file.Spec.Level(); err != nil || needed != level.Previous || len(file.Spec.Outbox) != 2 || file.Spec.Outbox["science"].Room() != 200e9 {
 		t.Errorf("%+v needs level %v: %v", file.Spec.Outbox, needed, err)
 	}
 }

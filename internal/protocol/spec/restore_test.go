@@ -10,7 +10,7 @@ import (
 func TestARestoreIsChecked(t *testing.T) {
 	app := DefaultApp()
 	app.Command, app.Stateful, app.Restore = []string{"./serve"}, true, Restore{From: "backup/dumps", Command: []string{"./load"}}
-	if needed, field := app.Level(); app.Validate() != nil || needed != level.Third || field != "spec.restore" {
+	if needed, field := app.Level(); app.Validate() != nil || needed != level.Previous || field != "spec.restore" {
 		t.Errorf("it needs level %v for %q: %v", needed, field, app.Validate())
 	}
 	for want, spoil := range map[string]func(*App){

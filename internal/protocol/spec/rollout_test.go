@@ -11,7 +11,7 @@ import (
 func TestAProbationThatCouldNotWorkIsRefused(t *testing.T) {
 	sound := DefaultApp()
 	sound.Command, sound.Rollout.Probation = []string{"./api"}, Duration(time.Hour)
-	if needed, field := sound.Level(); needed != level.Third || field != "spec.rollout.probation" {
+	if needed, field := sound.Level(); needed != level.Previous || field != "spec.rollout.probation" {
 		t.Errorf("it needs level %v, for %q", needed, field)
 	}
 	sound.Metrics, sound.Rollout.FailIf = Metrics{HTTP: "/metrics", Keep: []string{"errors_total"}}, []string{"rate(errors_total[5m]) > 1"}

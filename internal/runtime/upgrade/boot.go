@@ -57,7 +57,7 @@ func Boot(ctx context.Context, dir Dir, log *slog.Logger, logs io.Writer, site S
 			return nil, err
 		}
 	}
-	u.lookBack(ctx, dir)
+	u.lookBack(ctx)
 	if os.Getenv(trialEnv) != "" {
 		if err := u.checkPackage(site, os.Getenv(countedEnv) == countedFirst); err != nil {
 			return nil, err

@@ -21,31 +21,30 @@ func TestACandidateUnderTheFirstReleasesPackageFailsItsOwnTrial(t *testing.T) {
 		"the installed program": {Site{}, program{}, false, false},
 	} {
 		err := reopen(t, stored(t, state{Trial: &trial{Program: c.program}})).checkPackage(c.site, c.counts)
-		if (err != nil) != c.fails || c.fails && !strings.Contains(err.Error(), "install that of 3.1") {
+		if (err != nil) != c.fails || c.fails && !strings.Contains(err.Error(), "install that of 4.0") {
 			t.Errorf("%s: %v", name, err)
 		}
 	}
 }
 
 func TestACandidateFailsItsTrialOnlyIfItCouldMeetAReleaseBeforeThePrevious(t *testing.T) {
-	raised, second := Standing{Name: "moon", Level: level.Previous}, Standing{Name: "mars", Level: level.Second}
-	wiped, three := Standing{Name: "mars", Level: level.Second, Upgraded: true}, Standing{Name: "io", Level: level.Previous, Version: "3.0.0+1"}
+	raised, third := Standing{Name: "moon", Level: level.Previous}, Standing{Name: "mars", Level: level.Third}
+	wiped := Standing{Name: "mars", Level: level.Second, Upgraded: true}
 	for name, c := range map[string]struct {
 		current program
 		judge   string
 		sites   []Standing
 		cause   string
 	}{
-		"all are ready":                 {judge: "3.1.0", sites: []Standing{raised, raised}},
-		"its own level":                 {judge: "3.1.0", sites: []Standing{second}, cause: "mars is at level 2"},
-		"its own release":               {judge: "3.0.0", sites: []Standing{raised}, cause: "moon runs 3.0"},
-		"another's level":               {judge: "3.1.0", sites: []Standing{raised, second}, cause: "mars is at level 2"},
-		"another's release":             {judge: "3.1.0", sites: []Standing{raised, three}, cause: "io runs 3.0"},
-		"wiped, with a package of 2.0":  {judge: "(devel)", sites: []Standing{wiped, three}},
-		"wiped, with a package of 3.0":  {judge: "3.0.0", sites: []Standing{wiped}},
-		"upgraded, but not raised":      {current: upgraded, judge: "3.1.0", sites: []Standing{wiped}, cause: "mars is at level 2"},
+		"all are ready":                 {judge: "4.0.0", sites: []Standing{raised, raised}},
+		"its own level":                 {judge: "4.0.0", sites: []Standing{third}, cause: "mars is at level 3"},
+		"under 3.1":                     {judge: "3.1.0", sites: []Standing{third}, cause: "mars is at level 3"},
+		"another's level":               {judge: "4.0.0+1", sites: []Standing{raised, third}, cause: "mars is at level 3"},
+		"wiped, with a package of 2.0":  {judge: "(devel)", sites: []Standing{wiped, third}},
+		"wiped, with a package of 3.1":  {judge: "3.1.0", sites: []Standing{wiped}},
+		"upgraded, but not raised":      {current: upgraded, judge: "4.0.0", sites: []Standing{wiped}, cause: "mars is at level 2"},
 		"raised under this release":     {judge: "3.0.0", sites: []Standing{{Level: level.Top}}},
-		"after another of this release": {judge: "4.0.0", sites: []Standing{second, three}},
+		"after another of this release": {judge: "4.1.0+1", sites: []Standing{third, third}},
 	} {
 		u := reopen(t, stored(t, state{Current: c.current, Trial: &trial{Program: upgraded}}))
 		if err := errors.Join(u.CheckSites(c.sites[0], c.sites[1:]...), u.Stand(io.Discard)); err != nil {
@@ -53,7 +52,7 @@ func TestACandidateFailsItsTrialOnlyIfItCouldMeetAReleaseBeforeThePrevious(t *te
 		}
 		u.judgeVersion = c.judge
 		err := u.CheckSites(c.sites[0], c.sites[1:]...)
-		if (err == nil) != (c.cause == "") || err != nil && !strings.Contains(err.Error(), c.cause+"; first upgrade to 3.1") {
+		if (err == nil) != (c.cause == "") || err != nil && !strings.Contains(err.Error(), c.cause+"; first upgrade to 4.0") {
 			t.Errorf("%s: %v", name, err)
 		}
 	}

@@ -35,10 +35,9 @@ type Upgrader struct {
 	log        *slog.Logger
 	// judge is set in a candidate.
 	judge io.Writer
-	// installed, judgeVersion and predates are set by lookBack.
+	// installed and judgeVersion are set by lookBack.
 	installed    level.Level
 	judgeVersion string
-	predates     func(program) bool
 	mu           struct {
 		sync.Mutex
 		state state
