@@ -40,7 +40,7 @@ func (c *Client) Apps(ctx context.Context) ([]string, error) {
 	return get[[]string](ctx, c, "/v1/apps", nil)
 }
 
-// History lists an app's generations, newest first. Only an empty page marks the end.
+// History lists an app's generations, newest first. The end is an empty page, or generation 1: see Page.From.
 func (c *Client) History(ctx context.Context, app string, page Page) ([]Generation, error) {
 	values := page.values()
 	values.Set("app", app)

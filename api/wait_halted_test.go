@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"strings"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"lodestar/api"
+	"lodestar/internal/platform/nettest"
 )
 
 func TestAWaitEndsForAWaveThatIsHalted(t *testing.T) {
@@ -66,4 +68,27 @@ func TestAWaitForAnUpgradeLastsUntilTheStandbysRunIt(t *testing.T) {
 	if err != nil || len(rows[0].Observed.Lagging) > 0 {
 		t.Errorf("it ends with %+v, %v", rows[0].Observed, err)
 	}
+}
+
+func TestAWaitEndsBehindAProxyThatBuffers(t *testing.T) {
+	nettest.Test(t, func(t *testing.T) {
+		const row = `{"cluster": "a", "desired": {"generation": 1}, "observed": {"generation": 1, "state": "running"}}`
+		client := dial(t, time.Minute, func(w http.ResponseWriter, r *http.Request) {
+			switch {
+			case strings.HasSuffix(r.URL.Path, "/watch") && r.Header.Get(api.OnceHeader) == "":
+				<-r.Context().Done()
+			case strings.HasSuffix(r.URL.Path, "/watch"):
+				fmt.Fprintf(w, "data: {\"whole\": true, \"rows\": [%s]}\n\n", row)
+			case strings.HasSuffix(r.URL.Path, "/status"):
+				fmt.Fprintf(w, "[%s]", row)
+			default:
+				fmt.Fprint(w, `[{"generation": 1, "clusters": [{"name": "a", "state": "running"}]}]`)
+			}
+		})
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		if _, err := client.Wait(ctx, api.Query{App: "web"}, 0); err != nil {
+			t.Fatal(err)
+		}
+	})
 }

@@ -7,6 +7,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"maps"
 	"net/http"
 	"slices"
 	"time"
@@ -20,6 +21,9 @@ const WatchPulse = 2 * time.Second
 // SinceHeader holds the cursor from which a watch goes on, or any other text to begin. A watch that
 // has it is sent Update.Heard, and no whole update that it does not need.
 const SinceHeader = "Lodestar-Since"
+
+// OnceHeader has a watch end after its first event, which a proxy that buffers then passes on.
+const OnceHeader = "Lodestar-Once"
 
 // Update is one event of a watch.
 type Update struct {
@@ -57,15 +61,22 @@ var ErrStop = errors.New("stop watching")
 // A row is not repeated because it has aged: Status.Aged takes an update's Now.
 func (c *Client) Watch(ctx context.Context, query Query, each func(Update) error) error {
 	var known mirror
-	for {
+	for silent := false; ; {
 		if err := c.preferCurrent(ctx); err != nil {
 			return err
 		}
+		header := http.Header{SinceHeader: {cmp.Or(known.cursor, "start")}}
+		if silent {
+			header.Set(OnceHeader, "true")
+		}
 		var own error
-		err := stream(ctx, c, "/v1/watch?"+query.values().Encode(), cmp.Or(known.cursor, "start"), func(update Update) error {
+		heard := time.Now()
+		err := stream(ctx, c, "/v1/watch?"+query.values().Encode(), header, func(update Update) error {
 			own = each(known.take(update))
+			heard = time.Now()
 			return own
 		})
+		silent = time.Since(heard) >= 3*WatchPulse
 		switch {
 		case errors.Is(err, ErrStop):
 			return nil
@@ -82,7 +93,7 @@ func (c *Client) Pulses(ctx context.Context, each func(Pulse) error) error {
 	if err := c.preferCurrent(ctx); err != nil {
 		return err
 	}
-	return stream(ctx, c, "/v1/pulse", "", each)
+	return stream(ctx, c, "/v1/pulse", nil, each)
 }
 
 // preferCurrent finds a replica that is current, since a stream tries only the preferred one.
@@ -128,7 +139,7 @@ func CompareRows(a, b Status) int {
 	return cmp.Or(cmp.Compare(a.App, b.App), cmp.Compare(a.Cluster, b.Cluster))
 }
 
-func stream[T any](ctx context.Context, c *Client, path, since string, each func(T) error) error {
+func stream[T any](ctx context.Context, c *Client, path string, header http.Header, each func(T) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	silence := time.AfterFunc(3*WatchPulse, cancel)
@@ -138,7 +149,7 @@ func stream[T any](ctx context.Context, c *Client, path, since string, each func
 	if err != nil {
 		return err
 	}
-	request.Header.Set(SinceHeader, since)
+	maps.Copy(request.Header, header)
 	response, err := c.do(to, request)
 	if err != nil {
 		return err

@@ -49,9 +49,7 @@ func TestTheReleasedVersionAndThisOneMakeOneLedgerOfAMixedLog(t *testing.T) {
 	in.operate("wait", "hello")
 	in.operate("deploy", "-f", writeApp(t, 3), "--cluster", "lost,mars", "--wave", "lost", "--required", onNew)
 	in.refusal(2, "name", "token", "create", "a/b", onNew)
-	in.program = released // this one first asks the issuer
-	in.operate("sso", "enable", "--issuer", "https://127.0.0.1:1", "--client-id", "lodestar", onOld)
-	in.program = current
+	in.operate("token", "create", "ann", onOld)
 	in.operate("contacts", "apply", write(t, plan, alwaysOn([2]int{1, 2}, [2]int{2, 3}, [2]int{1, 3})), onNew)
 	in.apply(fleet[:strings.Index(fleet, "- {name: lost")], "--retire", "lost", onNew)
 	in.apply(strings.Replace(fleet[:strings.Index(fleet, "- {name: lost")], "quota: 1GB", "quota: 2GB", 1), onOld)

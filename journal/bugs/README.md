@@ -809,3 +809,5 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A new release broke the good one's model](releases-shared-inodes.md)
 - [An artifact that could not be what was meant ran as a success](artifact-is-not-what-was-meant.md)
 - [A cancellation drops a `--to last-good` that has yet to begin](cancellation-drops-a-waiting-last-good.md)
+- [One fast clock lost every site's samples, and `events` left things out in silence](logbook-under-a-fast-clock-or-at-its-limits.md)
+- [`wait` never ended behind a proxy that buffers, and paging went round for ever](wait-behind-a-buffering-proxy.md)

@@ -61,6 +61,9 @@ func (a *Archive) Take(from contact.Node, body []byte, now time.Time, answer fun
 		return
 	}
 	for _, page := range parcel.Pages {
+		if page.ID.Stream.Tier == logbook.Events { // No question reaches into the future, where a fast clock would put it.
+			page.From, page.To = min(page.From, now.Unix()), min(page.To, now.Unix())
+		}
 		if page.ID.Stream.Site == from && page.Sound() && !a.Put(page) {
 			answer(false)
 			return

@@ -3,6 +3,7 @@ package archive
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -75,7 +76,7 @@ func Events(kv disk.Reader, questions []Question) []api.Logbook {
 			shown[i].Text = q.Veil(shown[i].Text)
 		}
 		book.Events = newest(shown, mostShown/len(questions))
-		book.Earlier = len(book.Events) < len(shown) || !all
+		book.Earlier = book.Earlier || len(book.Events) < len(shown) || !all
 		books = append(books, book)
 	}
 	return books
@@ -112,6 +113,7 @@ func (q Question) read(kv disk.Reader, most int) (events []logbook.Event, all bo
 			events = append(events, logbook.Event{Kind: logbook.Gap, Since: page.From, Time: page.To, Text: "events cannot be read: " + err.Error()})
 		}
 		for _, event := range onPage {
+			event.Since, event.Time = min(event.Since, page.To), min(event.Time, page.To)
 			// A site that remembers nothing cannot tell whether it is new. The archive can.
 			if event.Kind == logbook.Gap && event.Since == 0 {
 				event.Since = lastKnown(kv, q.Site, event.Time)
@@ -177,6 +179,9 @@ func findGaps(kv disk.Reader, site contact.Node) (gaps []logbook.Event, complete
 			gaps = append(gaps, gap)
 		}
 	}
+	if gap, some := dropped(kv, site); some {
+		gaps = append(gaps, gap)
+	}
 	if gap, lacks := lacksOlder(contents, had); lacks {
 		gaps, completeTo = append(gaps, gap), min(completeTo, gap.Since)
 	}
@@ -184,6 +189,21 @@ func findGaps(kv disk.Reader, site contact.Node) (gaps []logbook.Event, complete
 		gaps = append(gaps, logbook.Event{Kind: logbook.Gap, Source: away.Source, Since: away.Since, Time: contents.Time, Text: "a machine is out of reach, and keeps its events until it returns"})
 	}
 	return gaps, completeTo
+}
+
+// dropped gives one gap for all of a site's events that the archive has let go for room.
+func dropped(kv disk.Reader, site contact.Node) (gap logbook.Event, some bool) {
+	gap = logbook.Event{Kind: logbook.Gap, Since: math.MaxInt64, Text: "the ground has dropped events for room; see logbook.size"}
+	for _, state := range shelf.StatesOf(kv, site) {
+		if state.Stream.Tier == logbook.Events && state.Had.Count() > state.Held.Count() {
+			gap.Since, some = min(gap.Since, state.Stream.Begun()), true
+		}
+	}
+	if some {
+		gap.Time = cmp.Or(shelf.OldestKept(kv, logbook.Events), shelf.ContentsOf(kv, site).Time)
+		gap.Since = min(gap.Since, gap.Time)
+	}
+	return gap, some
 }
 
 // lacksOlder gives one gap for all the streams that a site lists only in turns.

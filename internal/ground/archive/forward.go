@@ -61,8 +61,8 @@ func (a *Archive) forward() {
 	if !a.busy {
 		return
 	}
-	name, errs := a.name, make([]error, len(pages))
-	a.config.Loop.Go(func() { a.pass(pages, name, errs) }, func() {
+	name, errs, latest := a.name, make([]error, len(pages)), a.config.Loop.Now().Add(shelf.FarAhead).Unix()
+	a.config.Loop.Go(func() { a.pass(pages, name, latest, errs) }, func() {
 		failed := false
 		for i, err := range errs {
 			switch {
@@ -113,7 +113,8 @@ func (a *Archive) nextBatch() (pages []logbook.Page) {
 
 // pass runs off the loop, and sets each page's error. Prometheus refuses a whole request
 // for one sample that is too old, so a batch that is refused goes again in halves.
-func (a *Archive) pass(pages []logbook.Page, name func(contact.Node) string, errs []error) {
+// A sample dated after latest is left out, since Prometheus would then find every other site's too old.
+func (a *Archive) pass(pages []logbook.Page, name func(contact.Node) string, latest int64, errs []error) {
 	sites := map[string]logbook.Series{}
 	for _, page := range pages {
 		site := name(page.ID.Stream.Site)
@@ -121,14 +122,17 @@ func (a *Archive) pass(pages []logbook.Page, name func(contact.Node) string, err
 			sites[site] = logbook.Series{}
 		}
 		_ = page.Samples(func(key logbook.Key, samples []logbook.Sample) { // one that cannot be read adds nothing
-			sites[site][key] = append(sites[site][key], samples...)
+			samples = slices.DeleteFunc(samples, func(s logbook.Sample) bool { return s.Time > latest })
+			if len(samples) > 0 {
+				sites[site][key] = append(sites[site][key], samples...)
+			}
 		})
 	}
 	delete(sites, "") // it has left the fleet
 	err := a.config.Forward(sites)
 	if half := len(pages) / 2; errors.Is(err, ErrRefused) && half > 0 {
-		a.pass(pages[:half], name, errs[:half])
-		a.pass(pages[half:], name, errs[half:])
+		a.pass(pages[:half], name, latest, errs[:half])
+		a.pass(pages[half:], name, latest, errs[half:])
 		return
 	}
 	for i := range errs {

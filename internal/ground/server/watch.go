@@ -29,6 +29,7 @@ func init() { sse.WriteTimeout = stallLimit }
 type watched struct {
 	Selection
 	Since string `header:"Lodestar-Since" doc:"The cursor to go on from, or start"`
+	Once  bool   `header:"Lodestar-Once" doc:"End after the first event"`
 }
 
 func (s *Server) addWatch() {
@@ -60,7 +61,7 @@ func (s *Server) watch(ctx context.Context, in *watched, send sse.Sender) error 
 		if errors.Is(err, board.ErrMany) {
 			update, err = sendInTurn(ctx, s, &watch, send)
 		}
-		if err != nil {
+		if err != nil || in.Once {
 			return err
 		}
 		if update.whole {

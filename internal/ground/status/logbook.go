@@ -19,8 +19,8 @@ import (
 
 const (
 	mostLogbooks = 100
-	// mostRollouts of one app are among a site's events.
-	mostRollouts = 200
+	// mostRollouts of one app are among a site's events, and mostStepsRead of its steps are read for them.
+	mostRollouts, mostStepsRead = 200, 10_000
 	// An app is restarting from its restartingFrom'th exit in a streak, until a report shows restartingFor with none.
 	restartingFrom = 3
 	restartingFor  = time.Hour
@@ -47,7 +47,8 @@ func (v View) Logbooks(query api.LogbookQuery) (questions []archive.Question, er
 		if site := v.Ledger.Site(name); site != nil {
 			for _, pair := range site.Pairs() {
 				if cmp.Or(query.App, pair.App) == pair.App {
-					q.Rollouts = append(q.Rollouts, v.rollouts(pair, from)...)
+					events, all := v.rollouts(pair, from, to)
+					q.Rollouts, q.Known.Earlier = append(q.Rollouts, events...), q.Known.Earlier || !all
 				}
 			}
 		}
@@ -85,21 +86,21 @@ func (v View) logbookSites(query api.LogbookQuery) ([]string, error) {
 	return names, nil
 }
 
-// rollouts are the outcomes of a pair's generations since some time. They come with the reports, and so cross every link.
-func (v View) rollouts(pair *ledger.Pair, since int64) (events []logbook.Event) {
+// rollouts are the outcomes of a pair's generations in a span of time. They come with the reports, and so cross every link.
+func (v View) rollouts(pair *ledger.Pair, since, until int64) (events []logbook.Event, all bool) {
 	step, found := pair.Newest(), true
-	for range mostRollouts {
+	for read := 0; read < mostStepsRead && len(events) < mostRollouts; read++ {
 		outcome := step.Outcome
 		if !found || step.Settled() && outcome.Time < since {
-			break
+			return events, true
 		}
-		if step.Settled() && outcome.State != message.Superseded {
+		if step.Settled() && outcome.State != message.Superseded && outcome.Time <= until {
 			text := strings.TrimSuffix(fmt.Sprintf("generation %d %s: %s", step.Generation, outcome.State, outcome.Note), ": ")
 			events = append(events, logbook.Event{Kind: "generation", Time: outcome.Time, App: pair.App, Generation: step.Generation, Text: text})
 		}
 		step, found = v.Ledger.StepBefore(pair.Cluster, pair.App, step.Generation)
 	}
-	return events
+	return events, false
 }
 
 func restartsOf(exits message.Exits) *api.Restarts {

@@ -8,6 +8,7 @@ import (
 
 	"lodestar/api"
 	lt "lodestar/internal/ground/ledger/ledgertest"
+	"lodestar/internal/logbook"
 	"lodestar/internal/protocol/message"
 )
 
@@ -78,6 +79,26 @@ func TestAViewerReadsOnlyItsOwnLogbooks(t *testing.T) {
 	for _, query := range []api.LogbookQuery{{Targets: lt.On("b")}, {Targets: lt.On("hub")}, {App: lt.App, Targets: lt.On("a")}} {
 		if _, err := view.Logbooks(query); api.KindOf(err) != api.Forbidden {
 			t.Errorf("%+v: %v", query, err)
+		}
+	}
+}
+
+func TestAnOutcomeIsAmongTheEventsBehindManyGenerationsOrTheAnswerSaysThatThereAreMore(t *testing.T) {
+	t.Parallel()
+	for _, heard := range []bool{false, true} {
+		d := installed(t)
+		for generation := uint64(2); generation < 250; generation++ {
+			if d.Submit(lt.Deploy(1, "a")); heard {
+				d.Report("a", generation, message.Running, 1)
+			}
+		}
+		questions, err := d.view(lt.Admin).Logbooks(api.LogbookQuery{Targets: lt.On("a")})
+		if err != nil {
+			t.Fatal(err)
+		}
+		hasFirst := slices.ContainsFunc(questions[0].Rollouts, func(e logbook.Event) bool { return e.Generation == 1 })
+		if hasFirst == heard || questions[0].Known.Earlier != heard {
+			t.Errorf("with the later ones heard (%v), it has the first (%v), and says that there are earlier ones (%v)", heard, hasFirst, questions[0].Known.Earlier)
 		}
 	}
 }

@@ -143,3 +143,11 @@ func ContentsOf(kv disk.Reader, site contact.Node) logbook.Contents {
 	contents, _ := get[logbook.Contents](kv, contentsKey(site))
 	return contents
 }
+
+// OldestKept is the end of a tier's oldest page of any site, or 0. No page that was dropped for room ends later.
+func OldestKept(kv disk.Reader, tier logbook.Tier) int64 {
+	for oldest := range scan[card](kv, fmt.Sprintf("%s%d/", agePrefix, tier), "") {
+		return oldest.To
+	}
+	return 0
+}
