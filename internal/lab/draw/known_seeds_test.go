@@ -40,14 +40,21 @@ func TestLimitALoneComputerThatIsPutBackMayLeaveNoTraceOfAGeneration(t *testing.
 
 func showsABreach(t *testing.T, seed string) []score.Finding {
 	t.Parallel()
-	saved, err := draw.Load("testdata/known/" + seed)
-	if err != nil {
-		t.Fatal(err)
+	// Any change to a message's size moves the moments at which faults strike. A bug is gone only if no timing shows it.
+	const timings = 24
+	for timing := uint64(0); ; timing++ {
+		saved, err := draw.Load("testdata/known/" + seed)
+		if err != nil {
+			t.Fatal(err)
+		}
+		saved.Seed += timing
+		outcome, err := saved.Play(t.Context(), sim.Options{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if outcome.Err() != nil || timing == timings {
+			knownbug.Shows(t, outcome.Err)
+			return outcome.Broken
+		}
 	}
-	outcome, err := saved.Play(t.Context(), sim.Options{})
-	if err != nil {
-		t.Fatal(err)
-	}
-	knownbug.Shows(t, outcome.Err)
-	return outcome.Broken
 }
