@@ -39,7 +39,7 @@ func (s *rig) emptyKeepers(outsider *fakeRuntime, then func()) {
 
 // answerAfter is the answer of a ground that last heard some report, without its nonce.
 func answerAfter(heard message.Report) message.Epoch {
-	epoch := message.Epoch{Epoch: heard.Epoch + 1, Keepers: heard.Keepers, Controls: heard.Controls, Drained: heard.Drained, Retired: heard.Retired, MayRun: heard.MayRun}
+	epoch := message.Epoch{Epoch: heard.Epoch + 1, Machines: heard.Machines, Keepers: heard.Keepers, Controls: heard.Controls, Drained: heard.Drained, Retired: heard.Retired, MayRun: heard.MayRun}
 	if heard.Hold != "" {
 		epoch.Holds = map[string]string{"": heard.Hold}
 	}

@@ -53,6 +53,24 @@ func TestAMachineIsUsedOnceTheGroundCountsIt(t *testing.T) {
 	equal(t, "machines", s.where(web), "[0 1 2]")
 }
 
+func TestASiteThatHasLostItsRecordKeepsAnAddedMachine(t *testing.T) {
+	t.Parallel()
+	s, db := smallSite(t, 1, 2), unhooked(stateful(3, 1))
+	s.send(message.Intent{App: web, Generation: 2, Remove: true, Purge: true})
+	s.expect(2, message.Removed)
+	s.uncounted++
+	s.leader().Resize(2, 2)
+	s.assign(message.Drain, 0)
+	s.install(db)
+	s.assign(message.Enlist, 0)
+	s.lostUnder(message.Floor{App: web, Generation: 3, Reported: 3, Settled: 3, Good: &db, Homes: 1})
+	s.install(db)
+	equal(t, "the machines, and the replica's", fmt.Sprint(s.report.Machines, s.where(web)), "2[1]")
+	s.leader().Resize(3, 1)
+	s.Run(time.Hour)
+	equal(t, "the machines under a later charter", s.report.Machines, 1)
+}
+
 func TestALowerCountThatComesAfterTheRestartsCountsAtOnce(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, 1, 3)

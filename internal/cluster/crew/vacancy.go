@@ -13,7 +13,9 @@ import (
 	"lodestar/internal/cluster"
 	"lodestar/internal/platform/lan"
 	"lodestar/internal/platform/loop"
+	"lodestar/internal/platform/replica"
 	"lodestar/internal/platform/wait"
+	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/signing"
 )
 
@@ -37,12 +39,12 @@ func Vacancies(l loop.Loop, controller *cluster.Controller, roll func() signing.
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		granted := roll()
 		vacancy, err := loop.Ask(r.Context(), l, func(done func(Vacancy, error)) {
-			status, err := statusOf(controller)
-			if err != nil || !status.Leading {
+			report, _, leading, err := controller.Status()
+			if err != nil || !leading {
 				done(Vacancy{}, cluster.ErrNotLeader)
 				return
 			}
-			vacancy, err := findVacancy(status, granted, func(number int) bool { return l.Elapsed() < promised[number] })
+			vacancy, err := findVacancy(report, granted, func(number int) bool { return l.Elapsed() < promised[number] })
 			if err == nil {
 				promised[vacancy.Number] = l.Elapsed() + loop.Wall(l, promisedFor)
 			}
@@ -58,26 +60,33 @@ func Vacancies(l loop.Loop, controller *cluster.Controller, roll func() signing.
 
 // findVacancy never gives the number of a machine that is only switched off, since that may have the only copy of some data.
 // It counts down, because a controller's computer takes the machine of its own number.
-func findVacancy(status Status, roll signing.Roll, promised func(int) bool) (Vacancy, error) {
-	joined := func(number int) bool {
-		return slices.ContainsFunc(roll.Entries, func(e signing.Entry) bool { return e.Holds(lan.Machine(number).String()) })
+func findVacancy(report message.Report, roll signing.Roll, promised func(int) bool) (Vacancy, error) {
+	// A controller that has joined again has only the grants of the agents that it has met since.
+	hasJoined := report.Keepers.Machines.Members()
+	for _, homes := range report.Homes {
+		hasJoined = append(hasJoined, homes.Members()...)
 	}
-	down := slices.DeleteFunc(slices.Clone(status.Down), promised)
+	joined := func(number int) bool {
+		isGranted := slices.ContainsFunc(roll.Entries, func(e signing.Entry) bool { return e.Holds(lan.Machine(number).String()) })
+		return isGranted || slices.Contains(hasJoined, number)
+	}
+	// The agents that init wrote are in no roll, and a site that has lost its record may have forgotten any.
+	knowsAll := !roll.Derived && (report.Epoch <= replica.FirstEpoch || report.Remembers)
+	down := slices.DeleteFunc(report.Down.Members(), promised)
 	for _, number := range slices.Backward(down) {
-		// The agents that init wrote are in no roll.
-		if !roll.Derived && !joined(number) && !slices.Contains(status.Retired, number) {
+		if knowsAll && !joined(number) {
 			return Vacancy{Number: number}, nil
 		}
 	}
-	for _, number := range down {
-		if slices.Contains(status.Retired, number) {
+	for _, number := range report.RetiredDown.Members() {
+		if !promised(number) && !report.MayRun.Has(number) {
 			return Vacancy{Number: number, Retired: true}, nil
 		}
 	}
 	if len(down) > 0 {
-		return Vacancy{}, fmt.Errorf("every number is taken, and machines %v are down; if this computer replaces one for good, give --number with that one's", down)
+		return Vacancy{}, fmt.Errorf("machines %v are down, and may have data; if this computer replaces one for good, or one has never joined, give --number with that one's", down)
 	}
-	number := status.Machines
+	number := report.Machines
 	for joined(number) || promised(number) {
 		number++
 	}

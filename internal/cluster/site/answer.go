@@ -30,6 +30,10 @@ const (
 // told is all that an answer of the ground adds to a keeper's value.
 func told(k *keeper.Keeper, answer message.Epoch, assumed unknown) known.Value {
 	site := known.Site{Controls: recalled(answer.Latest()), Calendar: answer.Calendar, Crates: known.Newest{}.Merge(answer.Newest)}
+	// A charter may have no count, and a machine that is not counted is given up with its data. A later charter's count outranks this.
+	if size := k.Site().Size; answer.Machines > size.Machines {
+		site.Size = known.Size{Charter: size.Charter, Machines: answer.Machines}
+	}
 	if assumed >= unreportedHooks {
 		site.Request = answer.Request
 	}

@@ -14,6 +14,7 @@ import (
 	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
+	"lodestar/internal/protocol/wire"
 )
 
 var (
@@ -120,6 +121,18 @@ func TestARetiredSiteReturnsOnlyAsItself(t *testing.T) {
 		}
 		if err == nil && (draft.Former == nil || len(draft.Former) > 0 || draft.Charter.Level(3) != level.Previous) {
 			t.Errorf("%s: it has level %v, and the former sites are %v", name, draft.Charter.Level(3), draft.Former)
+		}
+		if err == nil && !slices.Equal(draft.Uncounted, []string{"davis"}) {
+			t.Errorf("%s: %v are yet to be told their count of machines", name, draft.Uncounted)
+		}
+	}
+	for _, restored := range []bool{false, true} {
+		facts.Former, facts.Restored = nil, restored
+		members := authority.Charter(whole, nil).Members
+		input := api.NewFleet{Fleet: whole, Members: wire.Encode(members), Endorsement: authority.EndorseMembers(wire.Encode(members))}
+		draft, err := amend.Fleet(without, retired.Charter, input, members, facts, epoch)
+		if err != nil || (len(draft.Uncounted) == 1) != restored {
+			t.Errorf("restored is %v, and %v are yet to be told their count of machines: %v", restored, draft.Uncounted, err)
 		}
 	}
 }

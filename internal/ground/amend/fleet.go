@@ -188,6 +188,8 @@ func (d *Draft) compareClusters(old spec.Fleet, sites rosters, facts Facts) {
 			member := sites.next.numbered[is.Node]
 			member.Machines = sites.old.numbered[is.Node].Machines
 			d.compareCluster(was, is, member, facts)
+		} else if facts.Restored || sites.former.has(is.Node) { // it may have run, and grown, before
+			d.Uncounted = append(d.Uncounted, is.Name)
 		}
 	}
 }

@@ -71,6 +71,16 @@ func TestASupersededGenerationIsNotAFloorsSettledOne(t *testing.T) {
 	equal(t, "settled", floor.Settled, 1)
 }
 
+func TestAnAnswerHasTheMostMachinesThatASiteIsKnownToHave(t *testing.T) {
+	t.Parallel()
+	d := lt.New()
+	listed, _ := d.Fleet().Cluster("a")
+	d.Do(epochRequest(d, 5, 1))
+	equal(t, "before any report", d.Epoch(d.Site("a"), d.Site("a").Offers[0]).Machines, listed.Machines)
+	d.Do(ledger.Command{Report: &ledger.Heard[message.Report]{Cluster: "a", Body: message.Report{Epoch: 1, Index: 1, Machines: listed.Machines + 1}}})
+	equal(t, "after one of more", d.Epoch(d.Site("a"), d.Site("a").Offers[0]).Machines, listed.Machines+1)
+}
+
 func TestAFloorCoversAReportedGenerationThatTheLedgerHasLost(t *testing.T) {
 	t.Parallel()
 	d := lt.New()

@@ -50,7 +50,7 @@ type Remarks struct {
 	Former []message.Member `cbor:"280,keyasint,omitempty"`
 	// Listed has, for each address that the ground has gained, the version of the first charter that names it.
 	Listed map[string]uint64 `cbor:"522,keyasint,omitempty"`
-	// Uncounted are the clusters whose counts of machines the charter has left out since a restore.
+	// Uncounted are the clusters whose counts of machines the charter has left out since a restore, or since they were added again.
 	Uncounted []string `cbor:"540,keyasint,omitempty"`
 	// Suspension is the latest.
 	Suspension Suspension `cbor:"521,keyasint,omitzero"`

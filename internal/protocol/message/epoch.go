@@ -63,6 +63,8 @@ type Epoch struct {
 	Time int64 `cbor:"811,keyasint,omitempty"`
 	// WentBack is set if the asker's Disk has already had an answer, gone on from it, and forgotten that.
 	WentBack bool `cbor:"812,keyasint,omitempty"`
+	// Machines is the most that the fleet, or the cluster's last report, gives it.
+	Machines int `cbor:"1100,keyasint,omitempty"`
 	// Public sends it in the clear, to a controller that is below its site's level.
 	Public bool `cbor:"21,keyasint,omitempty"`
 	// Sealed stands in place of all the other fields but Public. See Seal.
