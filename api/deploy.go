@@ -55,15 +55,16 @@ func (a Artifacts) name(submission *Submission, fixes Artifacts) (distinct []*re
 	return distinct
 }
 
-// releases gives the first target's release, and each target's if they differ. It adds them to an index.
+// releases gives the first target's release, and each target's unless one is for all. It adds them to an index.
+// A release that was chosen for some targets must not reach a cluster that gains their label meanwhile.
 func (a Artifacts) releases(byID map[digest.Sum]*release.Artifact) (first digest.Sum, each map[string]digest.Sum) {
-	each, differ := map[string]digest.Sum{}, false
+	each = map[string]digest.Sum{}
 	for _, cluster := range slices.Sorted(maps.Keys(a)) {
 		id := a[cluster].ID()
 		first = cmp.Or(first, id)
-		each[cluster], byID[id], differ = id, a[cluster], differ || id != first
+		each[cluster], byID[id] = id, a[cluster]
 	}
-	if !differ {
+	if _, forAll := a[""]; forAll && len(a) == 1 {
 		return first, nil
 	}
 	return first, each

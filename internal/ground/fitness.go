@@ -117,8 +117,9 @@ func (w *watchedSource) Append(buf []byte, chunk release.Chunk) ([]byte, error) 
 // checkReleases refuses a target with no release, and a release with no target.
 // The ground would keep that, and no quota would count it.
 func checkReleases(submission api.Submission, clusters []string) *api.Error {
+	inOrder := slices.Sorted(slices.Values(clusters))
 	for _, name := range slices.Sorted(maps.Keys(submission.Releases)) {
-		if len(clusters) > 0 && !slices.Contains(clusters, name) {
+		if _, targeted := slices.BinarySearch(inOrder, name); len(clusters) > 0 && !targeted {
 			return api.Errorf(api.Conflict, "%q has a release, but is not a target; repeat the deploy", api.Excerpt(name))
 		}
 	}

@@ -38,6 +38,8 @@ type retention struct {
 	// boxed was read since the ledger was last reformed, which may have taken it back.
 	boxed    boxed
 	reformed uint64
+	// offered has each app's newest generation as of when its latest releases were wanted. It may have one for each cluster.
+	offered map[string]uint64
 
 	// missing holds the releases to fetch. True marks one that is being
 	// fetched, or has failed since the last retry.
@@ -52,7 +54,7 @@ type retention struct {
 func newRetention(g *Ground) *retention {
 	r := &retention{
 		loop: g.loop, depot: g.config.Depot, ledger: g.ledger, planned: g.planner.Releases, read: g.read, stored: g.group.NoteStored,
-		missing: map[digest.Sum]bool{}, nowhere: map[digest.Sum]bool{}, pause: firstPause, boxed: boxed{},
+		missing: map[digest.Sum]bool{}, nowhere: map[digest.Sum]bool{}, pause: firstPause, boxed: boxed{}, offered: map[string]uint64{},
 		ahead:  func() []digest.Sum { return g.prospects.stock.releases() },
 		copied: func(release digest.Sum) { g.crates.copied(release) },
 	}
@@ -78,7 +80,11 @@ func (r *retention) update(pair *ledger.Pair) {
 			r.want(holding.Release)
 		}
 	}
+	if r.offered[app.Name] == app.Newest {
+		return
+	}
 	// A replica that catches up can miss all the time that a cluster held one.
+	r.offered[app.Name] = app.Newest
 	for _, release := range app.Offered {
 		r.want(release)
 	}

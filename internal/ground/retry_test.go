@@ -33,3 +33,25 @@ func TestARetryIsKnownByItsSourceAndNotByTheReleasesMadeOfIt(t *testing.T) {
 		t.Errorf("another image under the same id: %v", err)
 	}
 }
+
+func TestARetryMayHaveMoreClustersOwnValuesButNoOthers(t *testing.T) {
+	s := newTrio(t, 3)
+	deploy := func(version int, secret string, clusters ...string) api.Submission {
+		submission := lt.Deploy(version)
+		submission.Targets, submission.RequestID, submission.Choices = api.Targets{Labels: map[string]string{"ring": "canary"}}, "build-41", lt.Release(9)
+		submission.OwnReleases, submission.Releases, submission.ClusterSecrets = true, map[string]digest.Sum{}, spec.ClusterSecrets{}
+		for i, cluster := range clusters {
+			submission.Releases[cluster], submission.ClusterSecrets[cluster] = lt.Release(version+10*i), spec.Secrets{"KEY": secret + cluster}
+		}
+		return submission
+	}
+	first := s.save(deploy(1, "key", "a"))
+	if got, err := s.submit(deploy(1, "key", "a", "b")); got != first || err != nil {
+		t.Errorf("after b has gained the label: generation %d, %v", got, err)
+	}
+	for name, other := range map[string]api.Submission{"artifact": deploy(2, "key", "a"), "secret": deploy(1, "new", "a")} {
+		if _, err := s.submit(other); api.KindOf(err) != api.Conflict {
+			t.Errorf("another %s under the same id: %v", name, err)
+		}
+	}
+}

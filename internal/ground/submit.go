@@ -9,6 +9,7 @@ import (
 	"lodestar/internal/content/digest"
 	"lodestar/internal/ground/ledger"
 	"lodestar/internal/ground/status"
+	"lodestar/internal/protocol/spec"
 	"lodestar/internal/protocol/wire"
 )
 
@@ -147,6 +148,9 @@ func (s *saving) propose(done func(api.Saved, error)) {
 func (s *saving) saved(done func(api.Saved, error)) func(uint64, error) {
 	g, app := s.g, s.given.Submission.App
 	return func(generation uint64, err error) {
+		if err == nil {
+			err = checkOwnValuesRepeated(g, s.given.Submission, generation)
+		}
 		if saved, _ := g.ledger.Generation(app, generation); err == nil && s.isBrief(len(saved.Clusters)) {
 			done(status.Outline(g.view.For(s.caller), app, generation), nil)
 			return
@@ -196,6 +200,9 @@ func (g *Ground) requestOf(caller api.Caller, submission api.Submission) ledger.
 	request := g.exactRequestOf(caller, submission)
 	if !submission.Choices.IsZero() {
 		submission.Release, submission.Releases, submission.Sources, submission.Waves = submission.Choices, nil, nil, nil
+		if submission.ClusterSecrets != nil { // checkOwnValuesRepeated compares them
+			submission.ClusterSecrets = spec.ClusterSecrets{}
+		}
 		request.Given = g.exactRequestOf(caller, submission).Content
 	}
 	return request

@@ -51,5 +51,5 @@ func Readable(g *Ground, caller api.Caller, name string) []digest.Sum {
 	if app == nil || !caller.May(api.Deployer, name, "") {
 		return nil
 	}
-	return slices.Clone(app.Offered)
+	return slices.Clone(app.Offered[max(0, len(app.Offered)-g.ledger.Retention().Releases):])
 }

@@ -5,6 +5,8 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 ## The ground's ledger: rollbacks, cancellations and waves
 - [`queue cancel` ran a finished job again](cancel-runs-an-old-job.md)
 - [A cancellation began in a freeze, on an earlier deploy's leave](cancellation-borrows-a-spent-leave.md)
+- [Old code met a need on every cluster but the first](first-cluster-speaks-for-all.md)
+- [One cluster ran another's own artifact](one-cluster-runs-anothers-artifact.md)
 - [`queue cancel` started the old release on migrated data](cancel-undoes-a-held-failure.md)
 - [`queue cancel` also undid the generation before, if that had failed on another cluster](cancel-undoes-what-failed-elsewhere.md)
 - [A cancellation's failed hook made a later rollback skip a good release](failed-hook-bars-the-good-release.md)
@@ -162,6 +164,8 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 ## Commands and the console
 - [`apply` ignored a `required` that was added to a file](apply-ignores-required.md)
 - [`apply` lost track of a file in a subdirectory, and passed over a link in silence](apply-one-file-or-a-link.md)
+- [`apply` passed over an app file whose name began like an own artifact's](apply-passes-over-a-like-named-file.md)
+- [A retry with own values succeeded falsely, or was refused](retry-with-own-values.md)
 - [`apply` saved part of a commit whose apps need each other's new generations](apply-saves-half-a-circle.md)
 - [`apply` saved the other apps despite a mistake in one file](apply-saves-half-a-commit.md)
 - [The console's deploy form sent a release that it did not show](console-hides-a-chosen-release.md)

@@ -98,7 +98,8 @@ func (r repeater) find() []*repeat {
 
 // putsBack reports whether a deploy gives a pair a release from before one of its generations.
 func putsBack(l *Ledger, pair *Pair, deploy api.Submission, generation uint64) bool {
-	return l.lacks(pair, deploy.ReleaseFor(pair.Cluster), generation+1, func() []uint64 { return nil }).Has(generation)
+	earlier, found := lastStepWith(l, pair, deploy.ReleaseFor(pair.Cluster), generation+1)
+	return found && (earlier.Origin < generation || earlier.Lacks.Has(generation))
 }
 
 // isUndecided reports whether a pair's step, or another of its group, is not known to have passed.
@@ -213,7 +214,7 @@ func (r repeater) submitOf(repeat *repeat) (Submit, bool) {
 	submit := Submit{
 		Submission: api.Submission{
 			Action: api.Deploy, App: repeat.app, Targets: api.Targets{Clusters: targets}, Waves: waves, Releases: map[string]digest.Sum{},
-			Version: origin.Version, Spec: origin.Spec, Required: origin.Required, OwnReleases: len(origin.Reach) == 0,
+			Version: origin.Version, Spec: origin.Spec, Required: origin.Required, OwnReleases: origin.hasOwnReleases(),
 			Message: fmt.Sprintf("generation %d again, with its group", origin.Number),
 		},
 		Further: map[digest.Short]Measure{}, Fingerprints: origin.Fingerprints, OwnFingerprints: origin.OwnFingerprints, again: true,

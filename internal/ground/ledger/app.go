@@ -23,11 +23,13 @@ type App struct {
 	Newest  uint64       `cbor:"2,keyasint"`
 	Seen    uint64       `cbor:"3,keyasint,omitempty"`
 	Offered []digest.Sum `cbor:"4,keyasint,omitempty"`
+	// OfferedBy has the generation that each of those counts for.
+	OfferedBy []uint64 `cbor:"1000,keyasint,omitempty"`
 	// Upgrades are the latest, from which the size of the next patch is guessed.
 	Upgrades []Upgrade `cbor:"5,keyasint,omitempty"`
 	// Failures name the latest releases, each with its spec, that failed on any cluster.
 	Failures []digest.Short `cbor:"40,keyasint,omitempty"`
-	// Deployed names the releases of its latest deploys, whether or not anyone keeps them.
+	// Deployed names the releases of its latest deploys, whether or not anyone keeps them. Earlier ones are under deployedPrefix.
 	Deployed []digest.Short `cbor:"480,keyasint,omitempty"`
 	// Versioned is set once a deploy has had a metadata.version.
 	Versioned bool `cbor:"90,keyasint,omitempty"`
@@ -65,7 +67,7 @@ func (l *Ledger) sortedPairsOf(app *App) []*Pair {
 
 // forgetReleases records that an expired app's releases may have gone.
 func (u *update) forgetReleases(app *App) {
-	app.Offered, app.Upgrades = nil, nil
+	app.Offered, app.OfferedBy, app.Upgrades = nil, nil, nil
 	for _, pair := range u.sortedPairsOf(app) {
 		pair.forgetReleases()
 		u.savePair(pair)
@@ -75,17 +77,6 @@ func (u *update) forgetReleases(app *App) {
 func (p *Pair) forgetReleases() {
 	for i := range p.Holdings {
 		p.Holdings[i].Gone = true
-	}
-}
-
-func (a *App) offer(release digest.Sum, measure Measure) {
-	a.Offered = append(slices.DeleteFunc(a.Offered, func(r digest.Sum) bool { return r == release }), release)
-	if len(measure.Added) == 0 {
-		return
-	}
-	if least := slices.Min(measure.Added); least > 0 {
-		base := measure.Bases[slices.Index(measure.Added, least)]
-		a.Upgrades = lastOf(append(a.Upgrades, Upgrade{base, release, least, measure.guessFrom(base)}), recent)
 	}
 }
 
@@ -126,6 +117,7 @@ type Generation struct {
 	// Hotfix is set on the first of a submission's two generations.
 	Hotfix bool `cbor:"290,keyasint,omitempty"`
 	// Reach has the patterns of the clusters that its caller could have chosen. Its release is sent ahead to no other.
+	// It is empty if each cluster has its own artifact.
 	Reach []string `cbor:"320,keyasint,omitempty"`
 	// Change is the number of the Batch that it was saved in, if any.
 	Change uint64 `cbor:"291,keyasint,omitempty"`
@@ -138,6 +130,9 @@ func (g Generation) SpecOn(cluster string) spec.App {
 	}
 	return g.Spec
 }
+
+// hasOwnReleases reports whether each cluster's release may be fit for no other. Before release 3.1, that was not recorded.
+func (g Generation) hasOwnReleases() bool { return len(g.Reach) == 0 }
 
 // History yields an app's generations, newest first, from a number down.
 func (l *Ledger) History(app string, from uint64) iter.Seq[Generation] {

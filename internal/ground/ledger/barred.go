@@ -41,7 +41,7 @@ func mayWait(l *Ledger, pair *Pair, step Step, now int64) bool {
 		return true
 	}
 	origin := l.OriginOf(pair.Cluster, pair.App, step)
-	for app, need := range step.NeedsWith(origin).AtLeast(step.Ties.Group) {
+	for app, need := range step.NeedsWith(origin, pair.Cluster).AtLeast(step.Ties.Group) {
 		if other := l.Pair(pair.Cluster, app); app != pair.App && (other == nil || !l.everMet(other, need)) {
 			return true
 		}

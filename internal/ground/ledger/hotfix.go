@@ -61,12 +61,12 @@ func (l *Ledger) HotfixBases(submit Submit, clusters []string, now int64) (map[s
 			bases[cluster] = Step{}
 		} else if running, known := l.reportedRunning(pair); known && !release.IsZero() {
 			bases[cluster] = running
-			if oldest[release].Origin == 0 || l.firstVintage(pair.App, running) < l.firstVintage(pair.App, oldest[release]) {
+			if oldest[release].Origin == 0 || l.firstVintage(pair, running) < l.firstVintage(laggards[release], oldest[release]) {
 				oldest[release], laggards[release] = running, pair
 			}
 		}
 	}
-	rivals := map[digest.Sum]uint64{}
+	rivals, earlier := map[digest.Sum]uint64{}, newEarlierReleases(l, submission)
 	for release, pair := range laggards {
 		running := oldest[release]
 		oldest[release] = l.likelyBase(pair, submit, running)
@@ -85,7 +85,7 @@ func (l *Ledger) HotfixBases(submit Submit, clusters []string, now int64) (map[s
 			return nil, api.Errorf(api.Conflict, "this fix of %s is as near to generation %d as to %d, and must not replace newer code than its own; say which it was built on with --built-on",
 				submission.App, rival, base.Origin)
 		}
-		if own, _, refusal := l.reused(api.Submission{App: submission.App, ReleaseOf: cmp.Or(builtOn, base.Origin)}, cluster); refusal == nil {
+		if own, _, refusal := earlier.of(cmp.Or(builtOn, base.Origin), cluster); refusal == nil {
 			base = own
 		} else if builtOn != 0 {
 			return nil, refusal
@@ -201,12 +201,12 @@ func (l *Ledger) reportedRunning(pair *Pair) (Step, bool) {
 // replaceable is the message.Hotfix.Replaces of a fix that was built on a step's release. It is taken to include any earlier fix of that.
 func (l *Ledger) replaceable(pair *Pair, base Step) []digest.Short {
 	running, _ := l.reportedRunning(pair)
-	releases, vintage := []digest.Short{base.Release.Short()}, l.firstVintage(pair.App, base)
+	releases, vintage := []digest.Short{base.Release.Short()}, l.firstVintage(pair, base)
 	for _, step := range append([]Step{running}, pair.Steps...) {
 		if step.Origin == 0 {
 			continue
 		}
-		older := l.firstVintage(pair.App, step) <= vintage || step.Hotfix != nil && slices.Contains(releases, step.Hotfix.Replaces[0])
+		older := l.firstVintage(pair, step) <= vintage || step.Hotfix != nil && slices.Contains(releases, step.Hotfix.Replaces[0])
 		switch at := slices.Index(releases, step.Release.Short()); {
 		case older && at < 0 && len(releases) < mostReplaced:
 			releases = append(releases, step.Release.Short())

@@ -25,7 +25,7 @@ func (l *Ledger) interimGeneration(pair *Pair, step Step, needs map[string]uint6
 	}
 	if step.Needs && step.Action == api.Deploy {
 		origin, _ := l.Generation(pair.App, last.Origin)
-		before := last.NeedsWith(origin)
+		before := last.NeedsWith(origin, pair.Cluster)
 		for app, need := range needs {
 			if other := l.Pair(pair.Cluster, app); app != pair.App && (other == nil || !other.Provides(need)) {
 				had, named := before[app]

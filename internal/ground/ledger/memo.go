@@ -21,6 +21,8 @@ type memo struct {
 	generations     map[string]*Generation
 	generationBytes int
 	extents         map[string]extent
+	// outlines are by the number from which each is the newest.
+	outlines map[Rollout]*outline
 	// tallies are by the key of their generation.
 	tallies map[string]*tally
 	// gists are by app.
@@ -35,7 +37,7 @@ type memo struct {
 
 func newMemo() *memo {
 	return &memo{
-		generations: map[string]*Generation{}, extents: map[string]extent{}, tallies: map[string]*tally{},
+		generations: map[string]*Generation{}, extents: map[string]extent{}, tallies: map[string]*tally{}, outlines: map[Rollout]*outline{},
 		gists: map[string]*gist{}, heard: map[string]bool{}, controls: map[string]heardControls{}, boxed: map[string]bool{},
 	}
 }
@@ -57,6 +59,7 @@ func (m *memo) forget(key string) {
 	case generationPrefix:
 		delete(m.generations, key)
 		delete(m.tallies, key)
+		clear(m.outlines)
 	case controlsPrefix:
 		delete(m.controls, key)
 	case boxPrefix:

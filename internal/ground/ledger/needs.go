@@ -17,8 +17,8 @@ func (s Step) Meets(need uint64) bool {
 }
 
 // NeedsWith is all that must have run before the step begins, given the deploy whose spec it has.
-func (s Step) NeedsWith(origin Generation) spec.Needs {
-	return origin.Spec.AllNeeds().AtLeast(s.Ties.Awaits)
+func (s Step) NeedsWith(origin Generation, cluster string) spec.Needs {
+	return origin.SpecOn(cluster).AllNeeds().AtLeast(s.Ties.Awaits)
 }
 
 // mostRepeats bounds Step.Repeats, and repeatSearch the steps that are read to find them.
@@ -56,7 +56,7 @@ func (l *Ledger) lacksNeed(pair *Pair, step Step, now int64) bool {
 		return false
 	}
 	origin, _ := l.Generation(pair.App, step.Origin)
-	for app, need := range step.NeedsWith(origin) {
+	for app, need := range step.NeedsWith(origin, pair.Cluster) {
 		other := l.Pair(pair.Cluster, app)
 		if app == pair.App || other != nil && l.everMet(other, need) {
 			continue
@@ -181,7 +181,7 @@ func (c circle) waiter() (app string) {
 
 func (c circle) needsOf(pair *Pair, step Step) map[string]uint64 {
 	if origin, saved := c.Generation(pair.App, step.Origin); saved {
-		return step.NeedsWith(origin)
+		return step.NeedsWith(origin, pair.Cluster)
 	}
 	return c.others[pair.App].needs
 }

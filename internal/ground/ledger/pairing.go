@@ -112,7 +112,7 @@ func (l *Ledger) outrunsUndoneUser(pair *Pair, step Step) bool {
 			continue
 		}
 		undoing, _ := l.Generation(app, user.Newest().Generation)
-		code := l.OriginOf(pair.Cluster, app, user.Newest()).Spec
+		code := l.OriginOf(pair.Cluster, app, user.Newest()).SpecOn(pair.Cluster)
 		if _, needs := code.AllNeeds()[pair.App]; needs && undoing.Change == l.NextBatch() {
 			return true
 		}
@@ -133,7 +133,7 @@ func (l *Ledger) staysTied(pair *Pair, member Step, other *Pair) bool {
 		return false
 	}
 	// Files wait for their user's verdict instead, and that user then judges them.
-	return !slices.Contains(l.OriginOf(other.Cluster, other.App, partner).Spec.Uses, pair.App)
+	return !slices.Contains(l.OriginOf(other.Cluster, other.App, partner).SpecOn(other.Cluster).Uses, pair.App)
 }
 
 // suitsRemainingCode reports whether a step is of Files that were reverted only with their group, and whose commit's code is to stay.
@@ -146,7 +146,7 @@ func (l *Ledger) remainingUser(pair *Pair, step Step) string {
 	for _, app := range slices.Sorted(maps.Keys(step.Ties.Group)) {
 		user := l.Pair(pair.Cluster, app)
 		stays := user != nil && user.Newest().Meets(step.Ties.Group[app]) && !user.turnedBack(user.Newest())
-		if stays && slices.Contains(l.OriginOf(pair.Cluster, app, user.Newest()).Spec.Uses, pair.App) {
+		if stays && slices.Contains(l.OriginOf(pair.Cluster, app, user.Newest()).SpecOn(pair.Cluster).Uses, pair.App) {
 			return app
 		}
 	}

@@ -39,7 +39,7 @@ func (l *Ledger) userOf(cluster, app string) string {
 			continue
 		}
 		origin, _ := l.Generation(other.App, other.Newest().Origin)
-		if _, needs := origin.Spec.AllNeeds()[app]; needs {
+		if _, needs := origin.SpecOn(cluster).AllNeeds()[app]; needs {
 			return other.App
 		}
 	}
@@ -69,7 +69,7 @@ func (l *Ledger) formerUsers(pair *Pair, member membership) (users spec.Needs, l
 func (l *Ledger) mayNeed(pair *Pair, app string) bool {
 	for step := range l.past(pair) {
 		origin, _ := l.Generation(pair.App, step.Origin)
-		if _, needs := origin.Spec.AllNeeds()[app]; needs && !origin.Spec.RunsOnce() {
+		if _, needs := origin.SpecOn(pair.Cluster).AllNeeds()[app]; needs && !origin.Spec.RunsOnce() {
 			return true
 		} else if step.Outcome.State == message.Removed || step.Origin != 0 && step.ran() && !step.Outcome.OnProbation && !l.groupMayFail(pair, step) {
 			break

@@ -36,12 +36,15 @@ func (r Request) repeats(earlier answer) bool {
 	return earlier.Content == r.Content || r.Former != 0 && earlier.Content == r.Former || r.Given != 0 && earlier.Given == r.Given
 }
 
+// ErrOtherRequest refuses a request that is no retry of the one that had its id.
+var ErrOtherRequest = api.Errorf(api.Conflict, "this request id was already used for a different request")
+
 // Answered returns the result that a request has had. Refusals are kept too, or
 // a copy still under way could be saved after its caller was told otherwise.
 func (l *Ledger) Answered(request Request) (Result, bool) {
 	earlier, ok := get[answer](l.state, answerPrefix+request.Key.String())
 	if ok && !request.repeats(earlier) {
-		return Result{Refusal: api.Errorf(api.Conflict, "this request id was already used for a different request")}, true
+		return Result{Refusal: ErrOtherRequest}, true
 	}
 	return earlier.Result, ok
 }

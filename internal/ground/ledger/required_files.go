@@ -36,7 +36,7 @@ func (l *Ledger) servesRequiredCode(pair *Pair, step Step, unsaved []string) boo
 func (l *Ledger) requiredSpec(cluster, app string, generation uint64) spec.App {
 	if pair := l.Pair(cluster, app); pair != nil {
 		if code := pair.step(generation); code != nil && code.binding() {
-			return l.OriginOf(cluster, app, *code).Spec
+			return l.OriginOf(cluster, app, *code).SpecOn(cluster)
 		}
 	}
 	return spec.App{}
@@ -98,7 +98,7 @@ func (l *Ledger) neededThroughBatch(pair *Pair, step Step, batch []Submit, match
 			if user == nil || seen[next.App] || user.Newest().Generation != member || user.Begun(user.Newest()) {
 				return false
 			}
-			_, needs := l.OriginOf(user.Cluster, user.App, user.Newest()).Spec.AllNeeds()[pair.App]
+			_, needs := l.OriginOf(user.Cluster, user.App, user.Newest()).SpecOn(user.Cluster).AllNeeds()[pair.App]
 			reverts := next.Action == api.Remove || putsBack(l, user, next, member)
 			return needs && reverts && needed(user, user.Newest())
 		})

@@ -45,13 +45,18 @@ func (l *Ledger) Kept(app *App, retention spec.Retention, now int64) (kept []Kep
 		return nil
 	}
 	ends, unused := endOfReleases(l, app, retention)
+	// places counts from 1, so that a release which is not offered comes before all.
+	places, earlier := map[digest.Sum]int{}, app.beforeLatest(retention.Releases)
+	for i, release := range app.Offered {
+		places[release] = i + 1
+	}
 	for _, release := range e.releases {
 		k := Kept{Release: release, For: api.KeptLatest, Until: ends}
 		parted := slices.IndexFunc(app.Parted, func(p Parted) bool { return p.Release == release })
 		switch {
 		case !unused && e.held[release]:
 			k.For = api.KeptNeeded
-		case e.held[release], slices.Contains(lastOf(app.Offered, retention.Releases), release):
+		case e.held[release], places[release] > earlier:
 		case parted < 0:
 			k.Until = now
 		case l.mayRunAgain(app, app.Parted[parted]):
@@ -63,9 +68,7 @@ func (l *Ledger) Kept(app *App, retention spec.Retention, now int64) (kept []Kep
 		}
 		kept = append(kept, k)
 	}
-	slices.SortStableFunc(kept, func(a, b Kept) int {
-		return slices.Index(app.Offered, b.Release) - slices.Index(app.Offered, a.Release)
-	})
+	slices.SortStableFunc(kept, func(a, b Kept) int { return places[b.Release] - places[a.Release] })
 	return kept
 }
 
@@ -146,15 +149,12 @@ func (u *update) trimOffers() {
 	}
 }
 
-// trimOffered leaves an app as many latest releases as the retention says.
+// trimOffered leaves an app the releases of as many latest deploys as the retention says.
 func (u *update) trimOffered(app *App) (changed bool) {
-	most := u.Retention().Releases
-	if len(app.Offered) <= most {
-		return false
-	}
-	noteDisplaced(u, app, app.Offered[:len(app.Offered)-most])
-	app.Offered = lastOf(app.Offered, most)
-	return true
+	earlier := app.beforeLatest(u.Retention().Releases)
+	noteDisplaced(u, app, app.Offered[:earlier])
+	app.Offered, app.OfferedBy = app.Offered[earlier:], app.offers()[earlier:]
+	return earlier > 0
 }
 
 // displacedPrefix, with APP/RELEASE, has each release that has left App.Offered, until the audit log has its end. It keeps none.

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"lodestar/api"
@@ -17,14 +18,14 @@ func (l *Ledger) Reuse(deploy api.Submission, clusters []string) (api.Submission
 	if app == nil {
 		return deploy, api.Errorf(api.NotFound, "there is no app named %s, so it has no release to take", deploy.App)
 	}
-	kept, named := l.Releases(app), deploy
+	kept, named, earlier := l.Releases(app), deploy, newEarlierReleases(l, deploy)
 	named.ReleaseOf, named.Running, named.Releases, named.Sources = 0, false, map[string]digest.Sum{}, nil
 	for i, cluster := range clusters {
-		step, from, refusal := l.reused(deploy, cluster)
+		step, from, refusal := earlier.takenBy(deploy, cluster)
 		if refusal != nil {
 			return deploy, refusal
 		}
-		if !slices.Contains(kept, step.Release) {
+		if _, found := slices.BinarySearchFunc(kept, step.Release, digest.Sum.Compare); !found {
 			return deploy, api.Errorf(api.Conflict, "the ground no longer keeps the release of generation %d of %s; deploy its artifact again", step.Generation, deploy.App)
 		}
 		// A version names a release, so it comes with that, and not from the new file.
@@ -35,52 +36,99 @@ func (l *Ledger) Reuse(deploy api.Submission, clusters []string) (api.Submission
 			named.Version = ""
 		}
 		origin, _ := l.Generation(deploy.App, step.Origin)
+		named.OwnReleases = named.OwnReleases || origin.hasOwnReleases()
 		// With its source, a release that was made for other processors would pass for what that source makes here.
 		if made, _ := l.Step(from, deploy.App, step.Origin); !outgrown(l.sites[cluster], made) {
 			named.NoteSource(cluster, origin.Sources[from])
 		}
 	}
-	if len(named.AllReleases()) == 1 {
+	if len(named.AllReleases()) == 1 && !named.OwnReleases { // it then serves a cluster that becomes a target meanwhile
 		named.Releases = nil
 	}
 	return named, nil
 }
 
-// reused finds the step whose release a target takes, and the cluster that it was on.
-func (l *Ledger) reused(deploy api.Submission, cluster string) (Step, string, *api.Error) {
-	if deploy.Running {
-		pair := l.Pair(cluster, deploy.App)
-		if step, ok := l.ReportedGood(pair); ok {
-			return step, cluster, cmp.Or(l.checkRunning(pair, step), l.checkLeft(pair, step, deploy.Abandon))
-		}
-		return Step{}, "", api.Errorf(api.Conflict, "%s has reported no release of %s as running; name a generation, or give the artifact", cluster, deploy.App)
+// earlierReleases finds the releases of an app's generations, for each of a submission's targets.
+type earlierReleases struct {
+	l   *Ledger
+	app string
+	// own is the submission's OwnReleases.
+	own bool
+	// read has the steps of each generation that some target has not had.
+	read map[uint64]releaseSteps
+}
+
+// releaseSteps has one cluster of a generation for each of its releases: of all, and of those with some processors.
+type releaseSteps struct {
+	all   map[digest.Sum]string
+	alike map[spec.Architectures]map[digest.Sum]string
+}
+
+func newEarlierReleases(l *Ledger, submission api.Submission) earlierReleases {
+	return earlierReleases{l, submission.App, submission.OwnReleases, map[uint64]releaseSteps{}}
+}
+
+// takenBy finds the step whose release a target of a deploy takes, and the cluster that it was on.
+func (e earlierReleases) takenBy(deploy api.Submission, cluster string) (Step, string, *api.Error) {
+	if !deploy.Running {
+		return e.of(deploy.ReleaseOf, cluster)
 	}
-	if step, _ := l.Step(cluster, deploy.App, deploy.ReleaseOf); step.Origin != 0 {
+	step, refusal := runningStep(e.l, deploy, cluster)
+	return step, cluster, refusal
+}
+
+func (e earlierReleases) of(generation uint64, cluster string) (Step, string, *api.Error) {
+	if step, _ := e.l.Step(cluster, e.app, generation); step.Origin != 0 {
 		return step, cluster, nil
 	}
-	generation, _ := l.Generation(deploy.App, deploy.ReleaseOf)
-	all, alike := map[digest.Sum]string{}, map[digest.Sum]string{}
-	for _, other := range generation.Clusters {
-		if step, _ := l.Step(other, deploy.App, generation.Number); step.Origin != 0 {
-			all[step.Release] = other
-			if l.sameArchitectures(cluster, other) {
-				alike[step.Release] = other
+	steps := e.stepsOf(generation)
+	fitting := steps.all
+	if len(fitting) == 0 {
+		return Step{}, "", api.Errorf(api.NotFound, "%s has no generation %d with a release", e.app, generation)
+	} else if len(fitting) > 1 {
+		fitting = steps.alike[e.l.sites[cluster].architectures()]
+	}
+	if len(fitting) != 1 {
+		return Step{}, "", api.Errorf(api.Conflict, "generation %d of %s has %d releases, and none is known to be the one for %s; give the artifact", generation, e.app, len(steps.all), cluster)
+	}
+	other := slices.Collect(maps.Values(fitting))[0]
+	step, _ := e.l.Step(other, e.app, generation)
+	if origin, _ := e.l.Generation(e.app, step.Origin); e.own || origin.hasOwnReleases() {
+		return Step{}, "", api.Errorf(api.Conflict, "generation %d of %s was not for %s, and its release may be another cluster's own; give the artifact", generation, e.app, cluster)
+	}
+	return step, other, nil
+}
+
+func (e earlierReleases) stepsOf(number uint64) releaseSteps {
+	if steps, read := e.read[number]; read {
+		return steps
+	}
+	steps := releaseSteps{map[digest.Sum]string{}, map[spec.Architectures]map[digest.Sum]string{}}
+	generation, _ := e.l.Generation(e.app, number)
+	for _, cluster := range generation.Clusters {
+		step, _ := e.l.Step(cluster, e.app, number)
+		if step.Origin == 0 {
+			continue
+		}
+		steps.all[step.Release] = cluster
+		if kind := e.l.sites[cluster].architectures(); kind != 0 {
+			if steps.alike[kind] == nil {
+				steps.alike[kind] = map[digest.Sum]string{}
 			}
+			steps.alike[kind][step.Release] = cluster
 		}
 	}
-	if len(all) == 0 {
-		return Step{}, "", api.Errorf(api.NotFound, "%s has no generation %d with a release", deploy.App, deploy.ReleaseOf)
+	e.read[number] = steps
+	return steps
+}
+
+// runningStep is the one whose release a deploy with Running takes.
+func runningStep(l *Ledger, deploy api.Submission, cluster string) (Step, *api.Error) {
+	pair := l.Pair(cluster, deploy.App)
+	if step, ok := l.ReportedGood(pair); ok {
+		return step, cmp.Or(l.checkRunning(pair, step), l.checkLeft(pair, step, deploy.Abandon))
 	}
-	if len(all) == 1 {
-		alike = all
-	}
-	for _, other := range alike {
-		if len(alike) == 1 {
-			step, _ := l.Step(other, deploy.App, generation.Number)
-			return step, other, nil
-		}
-	}
-	return Step{}, "", api.Errorf(api.Conflict, "generation %d of %s has %d releases, and none is known to be the one for %s; give the artifact", generation.Number, deploy.App, len(all), cluster)
+	return Step{}, api.Errorf(api.Conflict, "%s has reported no release of %s as running; name a generation, or give the artifact", cluster, deploy.App)
 }
 
 // checkStillRunning repeats the proposer's choice of the running release. A rollback may have been saved since, which the deploy would undo.
@@ -89,8 +137,7 @@ func (l *Ledger) checkStillRunning(cluster string, submit Submit) *api.Error {
 		return nil
 	}
 	deploy := submit.Submission
-	deploy.Running = true
-	step, _, refusal := l.reused(deploy, cluster)
+	step, refusal := runningStep(l, deploy, cluster)
 	if refusal == nil && step.Release != deploy.ReleaseFor(cluster) {
 		return errDeployOvertaken
 	}
@@ -144,10 +191,6 @@ func (l *Ledger) Widened(pair *Pair) bool {
 
 func outgrown(site *Site, deployed Step) bool {
 	return site != nil && deployed.Built != 0 && site.Report.Architectures&^deployed.Built != 0
-}
-
-func (l *Ledger) sameArchitectures(a, b string) bool {
-	return l.sites[a] != nil && l.sites[b] != nil && l.sites[a].Report.Architectures != 0 && l.sites[a].Report.Architectures == l.sites[b].Report.Architectures
 }
 
 // HasGood reports whether a cluster is known to have a good release to go back to.

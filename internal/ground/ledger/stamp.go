@@ -77,7 +77,7 @@ func usersOf(l *Ledger, files *Pair, runs spec.App, submit Submit) []*Pair {
 			if step.Commits[files.App] != nil {
 				return true
 			}
-			return step.Needs && slices.Contains(l.OriginOf(pair.Cluster, pair.App, step).Spec.Uses, files.App)
+			return step.Needs && slices.Contains(l.OriginOf(pair.Cluster, pair.App, step).SpecOn(pair.Cluster).Uses, files.App)
 		}
 		if pair.App != files.App && (last.Commits[pair.App] != nil && !pair.Removed() || slices.ContainsFunc(pair.Steps, uses)) {
 			users[pair.App] = pair

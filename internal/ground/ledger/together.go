@@ -114,7 +114,7 @@ func (l *Ledger) scratch(submits []Submit) *Ledger {
 	scratch.unshare(keys)
 	for _, submit := range submits {
 		if app := scratch.apps[submit.Submission.App]; app != nil {
-			app.clusters, app.Offered, app.Upgrades = maps.Clone(app.clusters), slices.Clone(app.Offered), slices.Clone(app.Upgrades)
+			app.clusters, app.Upgrades = maps.Clone(app.clusters), slices.Clone(app.Upgrades)
 			clusters := slices.Collect(maps.Keys(app.clusters))
 			each(l, len(clusters), func(i int) {
 				pair := scratch.Pair(clusters[i], app.Name)

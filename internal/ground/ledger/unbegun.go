@@ -58,7 +58,7 @@ func (b unbegun) holdsFor(pair *Pair, step Step) bool {
 		return false
 	}
 	origin, _ := b.Generation(pair.App, step.Origin)
-	needs := step.NeedsWith(origin)
+	needs := step.NeedsWith(origin, pair.Cluster)
 	for _, app := range slices.Sorted(maps.Keys(needs)) {
 		if other := b.Pair(pair.Cluster, app); other != nil && app != pair.App && b.unmet(other, max(needs[app], 1)) {
 			b.known[key] = true

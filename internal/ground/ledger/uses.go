@@ -22,7 +22,7 @@ func (l *Ledger) checkUsed(cluster string, submit Submit) *api.Error {
 
 // usedTogether lists, for each app on a cluster that uses several of a batch's Files, which those are. The app joins
 // them although it has not changed. uses has the answers so far for each generation.
-func (l *Ledger) usedTogether(cluster string, submits []Submit, members []int, uses map[Rollout][]string) (together [][]string) {
+func (l *Ledger) usedTogether(cluster string, submits []Submit, members []int) (together [][]string) {
 	var changed []string
 	for _, i := range members {
 		if deploy := &submits[i].Submission; deploy.Spec.IsFiles() {
@@ -36,12 +36,8 @@ func (l *Ledger) usedTogether(cluster string, submits []Submit, members []int, u
 		if !pair.Newest().Needs {
 			continue
 		}
-		key := Rollout{pair.App, pair.Newest().Origin}
-		if _, known := uses[key]; !known {
-			origin, _ := l.Generation(key.App, key.Generation)
-			uses[key] = origin.Spec.Uses
-		}
-		if both := slices.DeleteFunc(slices.Clone(uses[key]), func(name string) bool { return !slices.Contains(changed, name) }); len(both) > 1 {
+		origin, _ := l.Generation(pair.App, pair.Newest().Origin)
+		if both := slices.DeleteFunc(slices.Clone(origin.SpecOn(cluster).Uses), func(name string) bool { return !slices.Contains(changed, name) }); len(both) > 1 {
 			together = append(together, both)
 		}
 	}

@@ -3,8 +3,8 @@ package ledger
 import (
 	"slices"
 
-	"lodestar/api"
 	"lodestar/internal/content/digest"
+	"lodestar/internal/platform/disk"
 	"lodestar/internal/protocol/spec"
 )
 
@@ -13,59 +13,87 @@ import (
 // vintageSearch bounds the generations that are read for that. Older ones are taken to have had other releases.
 const vintageSearch = 32
 
-// lacks is the Step.Lacks of a deploy that is about to join the pair. alike is sameCode.
-func (l *Ledger) lacks(pair *Pair, release digest.Sum, number uint64, alike func() []uint64) spec.Generations {
-	if len(pair.Steps) == 0 || pair.App == spec.SelfApp {
+// lacks is the Step.Lacks of a deploy that is about to join the pair. alike is buildsOf that deploy.
+func (l *Ledger) lacks(pair *Pair, release digest.Sum, number uint64, alike func() []digest.Sum) spec.Generations {
+	earlier, found := lastStepWith(l, pair, release, number)
+	if !found {
 		return nil
 	}
-	app := l.apps[pair.App]
-	if _, held := pair.Holding(release); !held && !slices.Contains(app.Deployed, release.Short()) && !slices.Contains(app.Offered, release) { // it is new, so no cluster's past need be read
-		return nil
+	same := []uint64{number}
+	for generation := range recentOutlines(l, pair.App, number) {
+		if generation.Number <= earlier.Origin {
+			break
+		} else if generation.keptCode(l, pair, release, alike()) {
+			same = append(same, generation.Number)
+		}
+	}
+	lacks, from := earlier.Lacks, earlier.Origin+1
+	for _, next := range slices.Backward(same) {
+		lacks, from = lacks.With(from, next-1), next+1
+	}
+	return lacks
+}
+
+// lastStepWith is the latest of a pair's recent steps that had a release, unless that is the hotfix of a generation.
+func lastStepWith(l *Ledger, pair *Pair, release digest.Sum, number uint64) (Step, bool) {
+	if len(pair.Steps) == 0 || pair.App == spec.SelfApp {
+		return Step{}, false
+	}
+	if _, held := pair.Holding(release); !held && !l.apps[pair.App].hasDeployed(l.state, release) { // no cluster's past need be read
+		return Step{}, false
 	}
 	read := 0
 	for step := range l.past(pair) {
 		read++
 		if read > vintageSearch {
 			break
-		} else if step.Release != release || step.isFollowedBy(Step{Generation: number}) {
+		} else if step.Release == release && !step.isFollowedBy(Step{Generation: number}) {
+			return step, true
+		}
+	}
+	return Step{}, false
+}
+
+// buildsOf lists a deploy's releases, if they are one code that was built for several processors.
+func buildsOf(submit Submit) []digest.Sum {
+	if submit.Submission.OwnReleases || submit.Running {
+		return nil
+	}
+	return submit.Submission.AllReleases()
+}
+
+const (
+	// mostDeployed bounds App.Deployed.
+	mostDeployed = 64
+	// deployedPrefix, with APP/RELEASE, has each release that has left that list.
+	deployedPrefix = "deployed/"
+)
+
+func (a *App) deployedKey(release digest.Short) string {
+	return deployedPrefix + a.Name + "/" + release.String()
+}
+
+// hasDeployed reports whether a release has been sent to any cluster. Release 4.0 forgot those that left Deployed.
+func (a *App) hasDeployed(state disk.Reader, release digest.Sum) bool {
+	if slices.Contains(a.Deployed, release.Short()) || slices.Contains(lastOf(a.Offered, mostDeployed), release) {
+		return true
+	}
+	_, found := state.Get(a.deployedKey(release.Short()))
+	return found
+}
+
+func noteDeployed(u *update, app *App, draft Draft) {
+	for _, pair := range draft.Pairs {
+		release := pair.Newest().Release
+		if release.IsZero() || slices.Contains(app.Deployed, release.Short()) {
 			continue
 		}
-		lacks, from := step.Lacks, step.Origin+1
-		for _, same := range append(slices.Clip(alike()), number) {
-			if same >= from {
-				lacks, from = lacks.With(from, same-1), same+1
-			}
-		}
-		return lacks
-	}
-	return nil
-}
-
-// mostDeployed bounds App.Deployed. One generation may have a release for each processor.
-const mostDeployed = 2 * vintageSearch
-
-func (l *Ledger) noteDeployed(app *App, draft Draft) {
-	for _, pair := range draft.Pairs {
-		if release := pair.Newest().Release; !release.IsZero() && !slices.Contains(app.Deployed, release.Short()) {
-			app.Deployed = lastOf(append(slices.Clip(app.Deployed), release.Short()), mostDeployed)
+		app.Deployed = append(slices.Clip(app.Deployed), release.Short())
+		if len(app.Deployed) > mostDeployed {
+			u.put(app.deployedKey(app.Deployed[0]), true)
+			app.Deployed = app.Deployed[1:]
 		}
 	}
-}
-
-// sameCode lists an app's latest generations that brought no other release than a deploy's, oldest first.
-func (l *Ledger) sameCode(deploy api.Submission, before uint64) (numbers []uint64) {
-	releases, read := deploy.AllReleases(), 0
-	for generation := range l.History(deploy.App, before) {
-		if step, _ := l.Step(generation.Clusters[0], deploy.App, generation.Number); generation.Hotfix || step.Origin == 0 || slices.Contains(releases, step.Release) {
-			numbers = append(numbers, generation.Number)
-		}
-		read++
-		if read == vintageSearch {
-			break
-		}
-	}
-	slices.Reverse(numbers)
-	return numbers
 }
 
 // vintage is the last generation up to which the step has all the code. Of two steps, the one with the lower has the older code.
@@ -78,17 +106,12 @@ func (s Step) vintage() uint64 {
 
 // firstVintage is vintage for steps of different clusters. A release that is promoted has a new number there, and no Lacks,
 // so it goes by the first of the app's recent generations that brought it to any cluster.
-func (l *Ledger) firstVintage(app string, step Step) uint64 {
-	vintage, read, later := step.vintage(), 0, Step{}
-	for generation := range l.History(app, step.Origin) {
-		earlier, _ := l.Step(generation.Clusters[0], app, generation.Number)
+func (l *Ledger) firstVintage(pair *Pair, step Step) uint64 {
+	vintage, later := step.vintage(), Step{}
+	for generation := range recentOutlines(l, pair.App, step.Origin) {
 		// A "fix" that has its own upgrade's release does not make that old code.
-		if earlier.Origin != 0 && earlier.Release == step.Release && !earlier.isFollowedBy(later) {
+		if earlier, found := generation.stepWith(l, pair, step.Release); found && !earlier.isFollowedBy(later) {
 			vintage, later = min(vintage, earlier.vintage()), earlier
-		}
-		read++
-		if read == vintageSearch {
-			break
 		}
 	}
 	return vintage

@@ -188,7 +188,7 @@ func (v View) unmetNeed(pair *ledger.Pair, step ledger.Step) api.Wait {
 
 func (v View) unmetNeedPast(pair *ledger.Pair, step ledger.Step, seen map[string]bool) api.Wait {
 	origin, _ := v.Ledger.Generation(pair.App, step.Origin)
-	needs := step.NeedsWith(origin)
+	needs := step.NeedsWith(origin, pair.Cluster)
 	seen[pair.App] = true
 	for _, app := range slices.Sorted(maps.Keys(needs)) {
 		other := v.Ledger.Pair(pair.Cluster, app)

@@ -12,6 +12,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 
 	"lodestar/internal/platform/exit"
 	"lodestar/internal/platform/yamlfile"
@@ -47,23 +48,26 @@ type Stray struct {
 	Path, App string
 }
 
+// Fleet names the clusters. It is asked only if a file has a path for each.
+type Fleet func() ([]string, error)
+
 // Read takes one app file, or all that are under a directory. It fails if any has a mistake.
-func Read(path string) (Directory, error) { return ReadWith(path, spec.ReadApp) }
+func Read(path string, fleet Fleet) (Directory, error) { return ReadWith(path, fleet, spec.ReadApp) }
 
 // ReadWith is Read with another way to read each file.
-func ReadWith(path string, readApp func(path string) (spec.AppFile, error)) (Directory, error) {
-	return read(path, func(path, name string) (File, error) { return readFile(path, name, readApp) })
+func ReadWith(path string, fleet Fleet, readApp func(path string) (spec.AppFile, error)) (Directory, error) {
+	return read(path, fleet, func(path, name string) (File, error) { return readFile(path, name, readApp) })
 }
 
 // ReadBuilds is Read for what saves no generation. It leaves every secret empty, and a file may lack its targets and its artifact.
-func ReadBuilds(path string) (Directory, error) {
-	return read(path, func(path, name string) (File, error) {
+func ReadBuilds(path string, fleet Fleet) (Directory, error) {
+	return read(path, fleet, func(path, name string) (File, error) {
 		file, err := spec.ReadAppToSign(path)
 		return File{AppFile: file, Path: path, Name: name}, err
 	})
 }
 
-func read(path string, readFile func(path, name string) (File, error)) (Directory, error) {
+func read(path string, fleet Fleet, readFile func(path, name string) (File, error)) (Directory, error) {
 	info, err := os.Stat(path)
 	if err != nil {
 		return Directory{}, exit.BadInput.Wrap(err)
@@ -84,7 +88,10 @@ func read(path string, readFile func(path, name string) (File, error)) (Director
 			dir.Files = append(dir.Files, file)
 		}
 	}
-	shipped := dir.shipped()
+	shipped, err := dir.shipped(fleet)
+	if err != nil {
+		return dir, err
+	}
 	for _, file := range dir.Files {
 		if isWithin(file.Path, shipped) {
 			dir.Shipped = append(dir.Shipped, file.Path)
@@ -254,8 +261,10 @@ func kindOf(path string) kind {
 func (d Directory) used() map[string]bool {
 	used := map[string]bool{}
 	for _, file := range d.Files {
-		for _, path := range file.Sources {
-			maps.Copy(used, namesOf(path))
+		for _, source := range file.Sources {
+			for _, path := range spec.PathsOnAny(source) {
+				maps.Copy(used, namesOf(path))
+			}
 		}
 	}
 	return used
@@ -332,14 +341,35 @@ func inOrder(files []File) (ordered []File) {
 }
 
 // shipped is used without the directories that hold their own app's file, since other apps' files may lie there too.
-func (d Directory) shipped() map[string]bool {
-	shipped := map[string]bool{}
+// Nor has it what only looks like some cluster's path, as uplink-monitor.yaml does beside uplink-$(LODESTAR_CLUSTER).
+func (d Directory) shipped(fleet Fleet) (map[string]bool, error) {
+	shipped, clusters := map[string]bool{}, sync.OnceValues(fleet)
 	for _, file := range d.Files {
-		for _, path := range file.Sources {
-			if !isWithin(file.Path, namesOf(path)) {
-				maps.Copy(shipped, namesOf(path))
+		for _, source := range file.Sources {
+			paths, err := pathsOn(clusters, source)
+			if err != nil {
+				return nil, err
+			}
+			for _, path := range paths {
+				if !isWithin(file.Path, namesOf(path)) {
+					maps.Copy(shipped, namesOf(path))
+				}
 			}
 		}
 	}
-	return shipped
+	return shipped, nil
+}
+
+// pathsOn lists those that one of a file's paths stands for.
+func pathsOn(fleet Fleet, source string) (paths []string, _ error) {
+	if !spec.NamesCluster(source) {
+		return []string{source}, nil
+	}
+	clusters, err := fleet()
+	for _, cluster := range clusters {
+		if path, unfit := spec.PathOn(source, cluster); unfit == nil {
+			paths = append(paths, path)
+		}
+	}
+	return paths, err
 }

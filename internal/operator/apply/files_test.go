@@ -55,12 +55,29 @@ func TestAnAppFileInsideAnotherAppsArtifactIsPassedOver(t *testing.T) {
 		"web.yaml": file("web", "src"), "src/examples/demo.yaml": file("demo", ".."), "src/broken.yaml": {Data: []byte("apiVersion: lodestar/v1\n")},
 		"tools/a.yaml": file("a", "."), "tools/b.yaml": file("b", "."),
 	})
-	read, unread := Read(dir)
+	read, unread := Read(dir, nil)
 	var apps []string
 	for _, file := range read.Files {
 		apps = append(apps, file.Metadata.Name)
 	}
 	if err != nil || unread != nil || !slices.Equal(apps, []string{"a", "b", "web"}) {
 		t.Errorf("it read %v: %v, %v", apps, err, unread)
+	}
+}
+
+func TestOnlyAClustersOwnArtifactHidesAnAppFile(t *testing.T) {
+	dir := t.TempDir()
+	app := func(name, artifact string) *fstest.MapFile {
+		return &fstest.MapFile{Data: []byte("metadata: {name: " + name + "}\nspec: {artifact: '" + artifact + "', command: [sh], targets: {clusters: [moon]}}\n")}
+	}
+	if err := os.CopyFS(dir, fstest.MapFS{
+		"uplink.yaml": app("uplink", "uplink-$(LODESTAR_CLUSTER)"), "uplink-moon/example.yaml": app("example", "../src"),
+		"uplink-monitor.yaml": app("monitor", "src"), "uplink-tools/tools.yaml": app("tools", "../src"), "src/run.sh": {},
+	}); err != nil {
+		t.Fatal(err)
+	}
+	read, err := Read(dir, func() ([]string, error) { return []string{"moon"}, nil })
+	if want := []string{filepath.Join(dir, "uplink-moon/example.yaml")}; err != nil || len(read.Files) != 3 || !slices.Equal(read.Shipped, want) {
+		t.Errorf("%d files were read, and %v passed over: %v", len(read.Files), read.Shipped, err)
 	}
 }

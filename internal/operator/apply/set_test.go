@@ -21,13 +21,13 @@ func TestOneFileOfASubdirectoryStaysInItsDirectorysSet(t *testing.T) {
 	if err := os.CopyFS(root, fstest.MapFS{"web/app.yaml": appOn("web", "a, b"), "log/app.yaml": appOn("log", "a")}); err != nil {
 		t.Fatal(err)
 	}
-	whole, err := Read(root)
+	whole, err := Read(root, nil)
 	if err != nil {
 		t.Fatal(err)
 	}
 	name := whole.Set("", nil, nil).Name
 	for app, before := range map[string][]string{"web": {"a"}, "log": {"a", "b"}} {
-		one, err := Read(filepath.Join(root, app, "app.yaml"))
+		one, err := Read(filepath.Join(root, app, "app.yaml"), nil)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -48,7 +48,7 @@ func TestALinkedSubdirectoryIsNamed(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	if dir, err := Read(filepath.Join(root, "prod")); err != nil || !slices.Equal(dir.Linked, []string{filepath.Join(root, "prod", "common")}) {
+	if dir, err := Read(filepath.Join(root, "prod"), nil); err != nil || !slices.Equal(dir.Linked, []string{filepath.Join(root, "prod", "common")}) {
 		t.Errorf("it names %q: %v", dir.Linked, err)
 	}
 }
@@ -68,7 +68,7 @@ func TestAnAppIsNotPrunedWhileAFileThatIsPassedOverDescribesIt(t *testing.T) {
 		if err := os.CopyFS(root, fstest.MapFS{"web.yaml": appOn("web", "a"), "chart/Chart.yaml": {}, name: c.file}); err != nil {
 			t.Fatal(err)
 		}
-		dir, err := Read(root)
+		dir, err := Read(root, nil)
 		if err != nil || len(dir.Files) != 1 || c.prunes != (len(dir.Strays) == 0) {
 			t.Fatalf("with %s, it read %d files and names %v: %v", name, len(dir.Files), dir.Strays, err)
 		}
@@ -90,7 +90,7 @@ func TestLinksHideNeitherAShippedFileNorAStrayOne(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	dir, err := Read(filepath.Join(root, "current"))
+	dir, err := Read(filepath.Join(root, "current"), nil)
 	if err != nil || len(dir.Files) != 1 || len(dir.Shipped) != 1 {
 		t.Errorf("it read %d files, and took %v for shipped: %v", len(dir.Files), dir.Shipped, err)
 	}
@@ -112,7 +112,7 @@ func TestAShippedFileIsPassedOverHoweverItsArtifactIsNamed(t *testing.T) {
 			t.Fatal(err)
 		}
 		t.Chdir(filepath.Join(root, c.from))
-		if dir, err := Read("."); err != nil || len(dir.Files) != 1 || len(dir.Shipped) != 1 {
+		if dir, err := Read(".", nil); err != nil || len(dir.Files) != 1 || len(dir.Shipped) != 1 {
 			t.Errorf("with %+v, it read %d files, and took %v for shipped: %v", c, len(dir.Files), dir.Shipped, err)
 		}
 	}

@@ -104,7 +104,7 @@ func newApply(term *terminal) *cobra.Command {
 }
 
 func (a *applier) run(ctx context.Context) error {
-	dir, err := apply.ReadWith(a.path, appReader(ctx, a.term, a.client, a.dryRun))
+	dir, err := apply.ReadWith(a.path, clusterNames(ctx, a.client), appReader(ctx, a.term, a.client, a.dryRun))
 	if err != nil {
 		return err
 	}

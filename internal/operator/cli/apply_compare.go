@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -85,8 +86,10 @@ func (a *applier) widen(ctx context.Context, changes []*change) error {
 			return fmt.Errorf("%s: %w", c.file.Path, err)
 		}
 		deploy.Releases = map[string]digest.Sum{}
-		for cluster, artifact := range prepared.artifacts {
-			deploy.Release, deploy.Releases[cluster] = artifact.ID(), artifact.ID()
+		for _, cluster := range c.Widened {
+			if artifact := cmp.Or(prepared.artifacts[cluster], prepared.artifacts[""]); artifact != nil {
+				deploy.Release, deploy.Releases[cluster] = artifact.ID(), artifact.ID()
+			}
 		}
 		prepared.close()
 		differences, err := a.client.Compare(ctx, []api.Submission{deploy})

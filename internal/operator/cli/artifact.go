@@ -197,7 +197,14 @@ func (o *artifactOpener) open(sources artifactSources) (api.Artifacts, error) {
 	if err := o.inspect(artifacts); err != nil {
 		return nil, err
 	}
-	return artifacts, o.noteProcessors(artifacts, clusters)
+	if err := o.noteProcessors(artifacts, clusters); err != nil {
+		return nil, err
+	}
+	// Any other release is only for the targets that were read. The ground refuses one that has gained the label since.
+	if len(o.names) == 1 && (sources.servesAll() || o.submission.App == spec.SelfApp) {
+		return api.Artifacts{"": artifacts[clusters[0].Name]}, nil
+	}
+	return artifacts, nil
 }
 
 // noteProcessors names the targets that have machines on which their release cannot start.

@@ -7,6 +7,7 @@ import (
 	"lodestar/api"
 	"lodestar/internal/content/digest"
 	"lodestar/internal/content/release"
+	"lodestar/internal/protocol/spec"
 	"lodestar/internal/protocol/wire"
 )
 
@@ -21,6 +22,7 @@ func (o *artifactOpener) choices(waves *api.Waves, sources artifactSources, read
 	}
 	for architecture, name := range names {
 		switch source := o.opened[name]; {
+		case spec.NamesCluster(name): // the ground compares each target's own
 		case source != nil && source.image != nil:
 			ids[architecture] = source.image.ID()
 		case source != nil:

@@ -112,7 +112,7 @@ func (o *deployOptions) deploy(cmd *cobra.Command, term *terminal, client *api.C
 		if choices.IsZero() {
 			return err
 		}
-		deploy.submission.Choices, deploy.submission.Release = choices, choices
+		deploy.submission.Choices, deploy.submission.Release, deploy.submission.OwnReleases = choices, choices, sources.namesCluster()
 	default:
 		return err
 	}

@@ -11,6 +11,7 @@ import (
 
 	"lodestar/api"
 	"lodestar/internal/platform/exit"
+	"lodestar/internal/protocol/spec"
 )
 
 const onRunning = "running"
@@ -54,6 +55,7 @@ func (d *preparedDeploy) openFix(flags hotfixFlags) (err error) {
 	if flags.path() == "" {
 		return nil
 	}
+	d.submission.OwnReleases = d.submission.OwnReleases || spec.NamesCluster(flags.path())
 	own := d.submission
 	d.fix = artifactOpener{ctx: d.ctx, term: d.term, client: d.client, submission: api.Submission{
 		Action: api.Deploy, App: own.App, Targets: own.Targets, Spec: own.Spec.WithoutCommands(), Secrets: own.Secrets, ClusterSecrets: own.ClusterSecrets, RequestID: own.RequestID,

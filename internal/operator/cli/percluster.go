@@ -12,6 +12,16 @@ import (
 	"lodestar/internal/protocol/spec"
 )
 
+func clusterNames(ctx context.Context, client *api.Client) apply.Fleet {
+	return func() (names []string, _ error) {
+		clusters, err := client.Clusters(ctx, api.Targets{})
+		for _, cluster := range clusters {
+			names = append(names, cluster.Name)
+		}
+		return names, err
+	}
+}
+
 // readClusterSecrets gives a file the secrets of each of some clusters that its deploy targets.
 func readClusterSecrets(file *spec.AppFile, targets api.Targets, clusters []api.Cluster) error {
 	if file.ClusterSecrets == nil {

@@ -64,7 +64,7 @@ func (s *aheadSender) run(ctx context.Context) error {
 	if info, err := os.Stat(s.path); err == nil && info.IsDir() && s.artifact != "" {
 		return exit.BadInput.Errorf("--artifact is for one app file, and %s is a directory", s.path)
 	}
-	dir, err := apply.ReadBuilds(s.path)
+	dir, err := apply.ReadBuilds(s.path, clusterNames(ctx, s.client))
 	if err != nil {
 		return err
 	}

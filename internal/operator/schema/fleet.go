@@ -56,7 +56,7 @@ var fleetKeys = map[string]string{
 	"clusters.machineAddresses": "One for each machine, so that agents can serve releases and metrics. Without them, agents only dial out.\n\nA node fetches from machines that you add only once it has started with the new `node.yaml`.",
 
 	"retention":          "[What the ground keeps](retention.md) beyond what its sites need.",
-	"retention.releases": "How many of each app's latest releases; default 10, at most 1,000.",
+	"retention.releases": "How many of each app's latest deploys keep their releases; default 10, at most 1,000.",
 	"retention.unused":   "How long those stay once no site wants the app; default `30d`, at least `1h`.",
 
 	"builders": "`HOST` or `HOST:PORT` of each further computer that [makes patches](patches.md#add-builders); at most 256.",

@@ -56,7 +56,7 @@ type AppFile struct {
 	// ClusterSecrets are those that ReadClusterSecrets found. It is nil if all clusters have the same.
 	ClusterSecrets ClusterSecrets `yaml:"-"`
 	readSecret     func(SecretSource) (string, error)
-	// Sources are the paths that ReadApp found in the file.
+	// Sources are the paths that ReadApp found in the file. Some may be another for each cluster.
 	Sources []string `yaml:"-"`
 	// Notes are what ReadApp found that may be a mistake.
 	Notes []string `yaml:"-"`
@@ -96,14 +96,14 @@ func (f AppFile) layers() iter.Seq2[string, Override] {
 func (f AppFile) sources(path string) []string {
 	var paths []string
 	for _, artifact := range slices.AppendSeq([]string{f.Spec.Artifact}, maps.Values(f.Spec.Artifacts)) {
-		paths = append(paths, pathsOnAny(artifact)...)
+		paths = append(paths, artifact)
 	}
 	for _, layer := range f.layers() {
 		for _, file := range layer.Files {
 			paths = append(paths, Beside(path, file.Source))
 		}
 		for _, secret := range layer.Secrets {
-			paths = append(paths, pathsOnAny(Beside(path, secret.File))...)
+			paths = append(paths, Beside(path, secret.File))
 		}
 	}
 	return slices.DeleteFunc(paths, func(path string) bool { return path == "" })

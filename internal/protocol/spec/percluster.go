@@ -32,8 +32,8 @@ func PathOn(path, cluster string) (string, error) {
 
 var patternCharacter = regexp.MustCompile(`[*?\[]`)
 
-// pathsOnAny lists the files that a path could stand for.
-func pathsOnAny(path string) []string {
+// PathsOnAny lists the files that a path could stand for.
+func PathsOnAny(path string) []string {
 	if !NamesCluster(path) {
 		return []string{path}
 	}
