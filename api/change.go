@@ -16,13 +16,16 @@ import (
 	"lodestar/internal/protocol/message"
 )
 
-// The limits of one Change, which the ground decides while it does nothing else. A pair is an app on a cluster.
+// The limits of one Change, which the ground decides as one command. A pair is an app on a cluster.
 const (
 	MaxChangeApps  = 2_000
 	MaxChangePairs = 10_000
 	// MaxGroup bounds the apps that begin and revert together. More than that only start in order.
 	MaxGroup = 32
 )
+
+// MostChangePairs is MaxChangePairs in a fleet of some sites. One app on all of them always fits.
+func MostChangePairs(sites int) int { return max(MaxChangePairs, sites) }
 
 // Change saves several submissions, or none. Its deploys that are joined by needs arrive, start and revert together on each cluster.
 type Change struct {

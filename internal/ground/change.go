@@ -51,11 +51,19 @@ type changing struct {
 func (c *changing) unless(next func()) func(error) {
 	return func(err error) {
 		if err != nil {
-			c.done(api.SavedChange{}, err)
+			c.fail(err)
 			return
 		}
 		next()
 	}
+}
+
+func (c *changing) fail(err error) {
+	if c.DryRun {
+		c.done(api.SavedChange{}, err)
+		return
+	}
+	closeRequest(c.Ground, c.caller, c.request, err, c.answer)
 }
 
 func (c *changing) begin() {
@@ -64,7 +72,7 @@ func (c *changing) begin() {
 		return
 	}
 	if refusal := c.listMembers(); refusal != nil {
-		c.done(api.SavedChange{}, refusal)
+		c.fail(refusal)
 		return
 	}
 	peers, began := []string{}, c.loop.Elapsed()
@@ -96,12 +104,12 @@ func (c *changing) listMembers() *api.Error {
 			c.Members = append(c.Members, api.Member{Submission: submission})
 		}
 	}
-	pairs := 0
+	pairs, most := 0, api.MostChangePairs(len(c.ledger.Fleet().Spec.Sites()))
 	for _, member := range c.Members {
 		clusters, _ := c.ledger.Targets(member.Submission) // the ledger refuses it, and audits that
 		pairs += len(clusters)
-		if pairs > api.MaxChangePairs {
-			return api.Errorf(api.Invalid, "a change covers at most %d apps on clusters; divide it", api.MaxChangePairs)
+		if pairs > most && c.Undo == nil { // what was saved as one, with all that it took along, is undone as one
+			return api.Errorf(api.Invalid, "a change covers at most %d apps on clusters; divide it", most)
 		}
 	}
 	return c.ledger.Allows(ledger.Command{Batch: &c.batch})
@@ -149,7 +157,9 @@ func (c *changing) eachMember(step func(i int, done func(error)), done func(erro
 func (c *changing) save(secured time.Duration) {
 	now := c.loop.Elapsed()
 	if now-secured <= loop.Wall(c.loop, depot.Grace/2) {
-		c.propose(ledger.Command{Caller: &c.caller, Request: c.request, Batch: &c.batch}, c.answer)
+		c.propose(ledger.Command{Caller: &c.caller, Request: c.request, Batch: &c.batch}, func(number uint64, err error) {
+			c.unless(func() { c.answer(number, nil) })(err)
+		})
 		return
 	}
 	c.eachMember(func(i int, done func(error)) {

@@ -49,7 +49,7 @@ func (g *Ground) checkPeers(command ledger.Command, done func(error)) {
 
 func (g *Ground) commit(command ledger.Command, done func(uint64, error)) {
 	command.Time = g.config.Node.Now().Unix()
-	data := command.Encode()
+	data := command.Packed(g.ledger.Format()).Encode()
 	if err := checkReadable(command, data); err != nil {
 		g.loop.Post(func() { done(0, api.Errorf(api.Invalid, "the request cannot be stored: %v", err)) })
 		return
@@ -66,7 +66,7 @@ func (g *Ground) commit(command ledger.Command, done func(uint64, error)) {
 
 // checkReadable sees that every replica can read a command, at each start from now on. A report has just been read itself.
 func checkReadable(command ledger.Command, data []byte) (err error) {
-	if command.Report == nil {
+	if err = command.CheckSize(len(data)); err == nil && command.Report == nil {
 		_, err = wire.Decode[ledger.Command](data)
 	}
 	return err

@@ -3,6 +3,7 @@ package ground
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"lodestar/api"
@@ -64,6 +65,24 @@ func (g *Ground) AuditRefusal(caller api.Caller, attempt Attempt, refusal *api.E
 			err = nil
 		}
 		done(err)
+	})
+}
+
+// closeRequest goes before an error that this replica has come to by itself. A client that waits asks the other replicas
+// too, and one of those may be saving the same request. So a refusal is put in the log, and done is told whichever came first.
+func closeRequest(g *Ground, caller api.Caller, request ledger.Request, failure error, done func(uint64, error)) {
+	_, recorded := errors.AsType[Audited](failure)
+	final := slices.Contains([]api.Kind{api.Invalid, api.NotFound, api.Forbidden, api.OverQuota, api.Conflict}, api.KindOf(failure))
+	if recorded || !final || request.Key.IsZero() {
+		done(0, failure)
+		return
+	}
+	refusal := api.Errorf(api.KindOf(failure), "%v", failure)
+	g.propose(ledger.Closing(caller, request, refusal), func(number uint64, err error) {
+		if first, ok := errors.AsType[Audited](err); ok && *first.Refusal == *refusal {
+			err = failure // which has yet to be audited
+		}
+		done(number, err)
 	})
 }
 

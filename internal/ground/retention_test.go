@@ -39,7 +39,7 @@ func TestAReplicaThatCatchesUpFetchesReleasesThatOnlyTheHistoryOffers(t *testing
 		s = &retention{
 			copied: func(digest.Sum) {},
 			loop:   p, depot: fullDepot{loop: p, has: map[digest.Sum]bool{}}, ledger: d.Ledger, planned: func() []digest.Sum { return nil },
-			stored: func(error) {}, missing: map[digest.Sum]bool{}, tidy: loop.NewAlarm(p, func() {}),
+			stored: func(error) {}, offered: map[string]uint64{}, missing: map[digest.Sum]bool{}, tidy: loop.NewAlarm(p, func() {}),
 		}
 		for _, change := range changes {
 			for _, pair := range d.Touched(change) {

@@ -6,6 +6,7 @@ import (
 	"lodestar/api"
 	"lodestar/internal/content/digest"
 	lt "lodestar/internal/ground/ledger/ledgertest"
+	"lodestar/internal/protocol/spec"
 )
 
 func TestARetryIsKnownByItsSourceAndNotByTheReleasesMadeOfIt(t *testing.T) {

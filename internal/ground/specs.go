@@ -42,25 +42,25 @@ func (g *Ground) resolve(submission api.Submission, clusters []string) (map[stri
 const (
 	// sealOverhead is the least that sealing adds to a secret.
 	sealOverhead = 48
-	// mostSealed bounds one deploy's sealed secrets, and so the time that its key exchanges take.
-	mostSealed = 8 << 20
+	// mostSealed bounds the bytes of one deploy's sealed secrets, and mostSeals the time that their key exchanges take.
+	mostSealed, mostSeals = 64 << 20, 200_000
 )
 
 // seal seals a deploy's secrets to each target, so that the log never holds them
 // in the clear. That takes a key exchange for each secret and target, and so is done off the loop.
 func (g *Ground) seal(submit ledger.Submit, done func(ledger.Submit, error)) {
-	submission, size := submit.Submission, 0
+	submission, size, seals := submit.Submission, 0, 0
 	for cluster := range submit.Specs {
 		for name, value := range submission.SecretsOn(cluster) {
-			size += len(name) + len(value) + sealOverhead
+			size, seals = size+len(name)+len(value)+sealOverhead, seals+1
 		}
 	}
 	if size == 0 {
 		done(submit, nil)
 		return
 	}
-	if size > mostSealed {
-		done(submit, api.Errorf(api.Invalid, "sealed to each of %d clusters, the secrets take more than the limit of %d MiB; deploy to fewer at a time", len(submit.Specs), mostSealed>>20))
+	if size > mostSealed || seals > mostSeals {
+		done(submit, api.Errorf(api.Invalid, "sealed to each of %d clusters, the secrets pass the limit of %d MiB or %d values; deploy to fewer at a time", len(submit.Specs), mostSealed>>20, mostSeals))
 		return
 	}
 	names, nodes := slices.Sorted(maps.Keys(submit.Specs)), map[string]contact.Node{}

@@ -34,6 +34,9 @@ type saving struct {
 	given api.Trial
 
 	// The steps fill in the rest.
+
+	// isNew is set once it is known to be well formed, and to have had no answer.
+	isNew    bool
 	submit   ledger.Submit
 	clusters []string
 	// foreign are the releases that the caller may not name, and guessed is as in asTold.
@@ -82,11 +85,14 @@ func answerBy(g *Ground, caller api.Caller, given api.Trial, done func(api.Saved
 		redrafting(g.requestOf(caller, given.Submission), done, func(request ledger.Request, done func(api.Saved, error)) {
 			s := &saving{g: g, caller: caller, request: request, given: given}
 			s.run(func(err error) {
-				if err != nil {
+				switch {
+				case err == nil:
+					done(*s.answer, nil)
+				case s.isNew && given.Earnest:
+					closeRequest(g, caller, request, err, s.saved(done))
+				default:
 					done(api.Saved{}, err)
-					return
 				}
-				done(*s.answer, nil)
 			}, steps...)
 		})
 	})
@@ -105,6 +111,7 @@ func validate(s *saving, next func(error)) {
 func recall(s *saving, next func(error)) {
 	earlier, ok := s.g.ledger.Answered(s.request)
 	if !ok {
+		s.isNew = true
 		next(nil)
 		return
 	}

@@ -5,6 +5,7 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 ## The ground's ledger: rollbacks, cancellations and waves
 - [`queue cancel` ran a finished job again](cancel-runs-an-old-job.md)
 - [A cancellation began in a freeze, on an earlier deploy's leave](cancellation-borrows-a-spent-leave.md)
+- [A wave never opened, a group was left behind, and `apply` ended at 10,000 sites](bounds-drop-a-wave-and-a-group.md)
 - [Old code met a need on every cluster but the first](first-cluster-speaks-for-all.md)
 - [One cluster ran another's own artifact](one-cluster-runs-anothers-artifact.md)
 - [`queue cancel` started the old release on migrated data](cancel-undoes-a-held-failure.md)
@@ -75,6 +76,8 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 ## The ground's replicas and its API
 - [An upload that was left behind used its request's response](body-outlives-its-response.md)
 - [A busy member was taken for a frozen one](busy-member-taken-for-frozen.md)
+- [A wide prune, its undo, `--release N` or `--hotfix` stopped every write](wide-commands-stop-the-ground.md)
+- [A deploy that exited with 2 was saved all the same](refused-deploy-is-saved.md)
 - [A fault of the ground was given as a refusal](fault-given-as-a-refusal.md)
 - [Another fleet's data kept a replica out](foreign-data-stops-the-ground.md)
 - [A hiccup of seconds reached the operator as a failure](hiccups-that-reached-the-operator.md)

@@ -21,7 +21,7 @@ func withRepeats(l *Ledger, caller api.Caller, batch Batch, now int64) Batch {
 	if batch.Undoes != 0 {
 		return batch
 	}
-	changed, pairs := map[Change]api.Submission{}, 0
+	changed := map[Change]api.Submission{}
 	for _, submit := range batch.Submits {
 		clusters, _ := l.Targets(submit.Submission)
 		for _, cluster := range clusters {
@@ -32,10 +32,10 @@ func withRepeats(l *Ledger, caller api.Caller, batch Batch, now int64) Batch {
 	submits := slices.Clone(batch.Submits)
 	for _, repeat := range r.find() {
 		if submit, needed := r.submitOf(repeat); needed {
-			submits, pairs = append(submits, submit), pairs+len(submit.Submission.Targets.Clusters)
+			submits = append(submits, submit)
 		}
 	}
-	if pairs > 0 && len(changed)+pairs <= api.MaxChangePairs {
+	if len(submits) > len(batch.Submits) {
 		batch.Submits = inOrderOfNeeds(submits)
 	}
 	return batch

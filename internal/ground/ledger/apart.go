@@ -22,7 +22,6 @@ func IsWide(l *Ledger, data []byte, most int) bool {
 		Submit  *submit `cbor:"5,keyasint"`
 		Batch   struct {
 			Submits []submit `cbor:"1,keyasint"`
-			Undoes  uint64   `cbor:"3,keyasint"`
 		} `cbor:"290,keyasint"`
 	}](data)
 	// A client that has waited asks the other replicas too, and those only need the first one's answer.
@@ -32,10 +31,6 @@ func IsWide(l *Ledger, data []byte, most int) bool {
 	submits := command.Batch.Submits
 	if command.Submit != nil {
 		submits = append(submits, *command.Submit)
-	}
-	// What follows a cancellation or an undoing may change other apps' pairs, which a scratch ledger shares.
-	if command.Batch.Undoes != 0 || command.Submit != nil && command.Submit.Submission.Action == api.Cancel {
-		return false
 	}
 	for _, one := range submits {
 		most -= CountTargets(l, one.Submission.Targets)

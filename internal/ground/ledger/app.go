@@ -104,9 +104,9 @@ type Generation struct {
 	Clusters []string         `cbor:"9,keyasint"`
 	// Spec is a deploy's. Specs replaces it on the clusters that have values
 	// or secrets of their own.
-	Spec  spec.App            `cbor:"10,keyasint,omitzero"`
-	Specs map[string]spec.App `cbor:"11,keyasint,omitempty"`
-	Waves *Waves              `cbor:"12,keyasint,omitzero"`
+	Spec  spec.App `cbor:"10,keyasint,omitzero"`
+	Specs Specs    `cbor:"11,keyasint,omitempty"`
+	Waves *Waves   `cbor:"12,keyasint,omitzero"`
 	// Fingerprints are those of its secrets, by name, and Sources are its submission's.
 	Fingerprints map[string]digest.Short `cbor:"86,keyasint,omitempty"`
 	Sources      map[string]digest.Sum   `cbor:"87,keyasint,omitempty"`

@@ -36,14 +36,20 @@ func (l *Ledger) Claims() iter.Seq[api.Claim] {
 // ClaimsTo are an app's, one for each set that has it. WantedOn narrows their Clusters to those of a moment.
 func (l *Ledger) ClaimsTo(app string) (claims []api.Claim) {
 	for _, c := range l.claims[app] {
-		c.Clusters = slices.DeleteFunc(slices.Clone(c.Clusters), func(cluster string) bool {
-			ends, _ := l.ends(c, cluster)
-			pair := l.Pair(cluster, app)
-			return ends || pair != nil && l.followedByLost(pair, pair.Newest()) // another set may have deployed that
-		})
+		c.Clusters = slices.DeleteFunc(slices.Clone(c.Clusters), func(cluster string) bool { return !c.holds(l, cluster) })
 		claims = append(claims, c.Claim)
 	}
 	return claims
+}
+
+// holds reports whether the claim has a cluster now.
+func (c claim) holds(l *Ledger, cluster string) bool {
+	if !among(c.Clusters, cluster) {
+		return false
+	}
+	ends, _ := l.ends(c, cluster)
+	pair := l.Pair(cluster, c.App)
+	return !ends && (pair == nil || !l.followedByLost(pair, pair.Newest())) // another set may have deployed that
 }
 
 // ends reports whether a claim loses a cluster by its Until, and whether that can no longer change.
@@ -142,7 +148,7 @@ func (u *update) takeClaims(asked ...api.Claim) *api.Error {
 				clusters, claim.Until = slices.Concat(targeted, old.Clusters), maps.Clone(old.Until)
 			}
 		}
-		maps.DeleteFunc(claim.Until, func(cluster string, _ uint64) bool { return slices.Contains(targeted, cluster) })
+		maps.DeleteFunc(claim.Until, func(cluster string, _ uint64) bool { return among(targeted, cluster) })
 		claim.Clusters = slices.Compact(slices.Sorted(slices.Values(clusters)))
 		*claim = u.trimmed(*claim)
 		// The empty name refuses one who may deploy the app nowhere.
@@ -160,7 +166,7 @@ func (u *update) takeClaims(asked ...api.Claim) *api.Error {
 func (u *update) putClaim(c claim) {
 	var claims []claim
 	for _, other := range u.claims[c.App] {
-		other.Clusters = slices.DeleteFunc(slices.Clone(other.Clusters), func(cluster string) bool { return slices.Contains(c.Clusters, cluster) })
+		other.Clusters = slices.DeleteFunc(slices.Clone(other.Clusters), func(cluster string) bool { return among(c.Clusters, cluster) })
 		other = u.trimmed(other)
 		if other.Set != c.Set && len(other.Clusters) > 0 {
 			claims = append(claims, other)

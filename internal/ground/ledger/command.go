@@ -92,6 +92,13 @@ func Refusal(caller api.Caller, request Request, action, app string, clusters []
 	return Command{Caller: &api.Caller{Name: caller.Name}, Request: request, Submit: &Submit{Submission: submission, Refused: refusal}}
 }
 
+// Closing is the command that keeps any copy of a request from taking effect after its refusal. It is not audited.
+func Closing(caller api.Caller, request Request, refusal *api.Error) Command {
+	command := Refusal(caller, request, "", "", nil, refusal)
+	command.Submit.Refused, command.Submit.Closes = refusal, true
+	return command
+}
+
 func (u *update) operate() Result {
 	if earlier, ok := u.Answered(u.Request); ok {
 		return earlier
@@ -109,7 +116,8 @@ func (u *update) operate() Result {
 	}
 	entry.By = u.Caller.Name
 	// The proposer drafts an overtaken command again, and the operator is told only of that.
-	if result.Refusal == nil || !Overtaken(result.Refusal) {
+	overtaken, closes := result.Refusal != nil && Overtaken(result.Refusal), u.Submit != nil && u.Submit.Closes
+	if !overtaken && !closes {
 		u.audit(entry)
 	}
 	if result.Refusal == nil {

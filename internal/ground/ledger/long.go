@@ -12,16 +12,25 @@ import (
 // longPrefix holds the parts of a command until its last has come. HASH/INDEX
 const longPrefix = "long/"
 
-// Entries gives what to put in the log for an encoded command, in order. The last one's Result is the command's, unless it is Void.
-//
-// A wide fleet with its plan is more than one entry holds. The fleet is one record, and so must
-// fit by itself, or no replica could copy it. Any other long command is left for the log to refuse.
-func Entries(l *Ledger, data []byte) [][]byte {
-	if len(data) <= replica.MaxCommand {
-		return [][]byte{data}
+// mostCommand lets all the parts of a command fit in the queue to another replica.
+const mostCommand = 96 << 20
+
+// CheckSize is given the command's encoded size. It comes before the question of who leads, so that every replica answers alike.
+func (c Command) CheckSize(size int) error {
+	most := mostCommand
+	if c.Found != nil || c.Amend != nil { // a replica that runs 4.0 copies the fleet in one message
+		size, most = size-len(c.charter().Plan), replica.MaxCommand
 	}
-	command := read[Command](data)
-	if len(data)-len(command.charter().Plan) > replica.MaxCommand || !readsLongCommands(max(l.Format(), command.Needs().Format)) {
+	if size > most {
+		return fmt.Errorf("it takes over %d MiB", most>>20)
+	}
+	return nil
+}
+
+// Entries gives what to put in the log for an encoded command, in order. The last one's Result is the command's, unless it is Void.
+// A wide fleet with its plan is more than one entry holds, and so is a wide deploy with a spec for each target.
+func Entries(l *Ledger, data []byte) [][]byte {
+	if len(data) <= replica.MaxCommand || !readsLongCommands(max(l.Format(), read[Command](data).Needs().Format)) {
 		return [][]byte{data}
 	}
 	return inParts(data, Part{Long: true})

@@ -23,7 +23,7 @@ func TestAFleetAndAPlanThatNoEntryHoldsTogetherTakeEffectWholeOrNotAtAll(t *test
 	d := &lt.Fixture{Ledger: ledger.New(func(ledger.Change) {}), State: lt.State{}}
 	d.Load(d.State)
 	equal(t, "the entries for a ledger of the third level", len(ledger.Entries(d.Ledger, wideFounding(level.Third, most/4, most))), 1)
-	equal(t, "the entries for a fleet that no record holds", len(ledger.Entries(d.Ledger, wideFounding(level.Top, most, 0))), 1)
+	equal(t, "whether a fleet that no message holds is refused", ledger.Command{Found: &ledger.Founding{}}.CheckSize(most+1) != nil, true)
 
 	entries := ledger.Entries(d.Ledger, wideFounding(level.Top, most/4, most))
 	for _, entry := range entries {

@@ -13,6 +13,9 @@ import (
 // A memo that passes one of these bounds is emptied.
 const mostMemoGenerations, mostMemoBytes, mostTallies = 8192, 32 << 20, 128
 
+// leastMemoGenerations are kept however large they are. A command may ask for each of them at each of its targets.
+const leastMemoGenerations = 16
+
 // memo remembers what costs as much to work out as an app has clusters. No answer depends on
 // what it holds. The readers of a snapshot share one, hence the lock.
 type memo struct {
@@ -104,7 +107,7 @@ func (l *Ledger) Generation(app string, number uint64) (Generation, bool) {
 		return Generation{}, false
 	}
 	m.generationBytes += len(data)
-	if len(m.generations) == mostMemoGenerations || m.generationBytes > mostMemoBytes {
+	if len(m.generations) == mostMemoGenerations || m.generationBytes > mostMemoBytes && len(m.generations) >= leastMemoGenerations {
 		m.generations, m.generationBytes = map[string]*Generation{}, len(data)
 	}
 	m.generations[key] = new(read[Generation](data))

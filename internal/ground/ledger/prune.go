@@ -1,10 +1,12 @@
 package ledger
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
 	"lodestar/api"
+	"lodestar/internal/platform/sorted"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 )
@@ -107,8 +109,8 @@ func (u *update) releasePruned(app string, generation Generation) {
 
 // claimOn gives the set and the file that have an app on a cluster, or nil.
 func (l *Ledger) claimOn(cluster, app string) *api.Claim {
-	for _, claim := range l.ClaimsTo(app) {
-		if slices.Contains(claim.Clusters, cluster) {
+	for _, claim := range l.claims[app] {
+		if claim.holds(l, cluster) {
 			return &api.Claim{App: app, Set: claim.Set, File: claim.File}
 		}
 	}
@@ -136,16 +138,22 @@ func (u *update) reclaimPruned(app string, generation Generation) {
 	if generation.Action != api.Rollback && generation.Action != api.Cancel {
 		return
 	}
+	returned := map[string]*api.Claim{}
 	for _, cluster := range generation.Clusters {
 		before, _ := u.StepBefore(cluster, app, generation.Number)
 		if before.Claimed == nil || u.Pair(cluster, app).Newest().Removes() || u.claimOn(cluster, app) != nil {
 			continue
 		}
-		own := claim{Claim: *before.Claimed}
+		set := before.Claimed.Set
+		returned[set] = cmp.Or(returned[set], before.Claimed)
+		returned[set].Clusters = append(returned[set].Clusters, cluster)
+	}
+	for _, back := range sorted.Values(returned) {
+		own := claim{Claim: *back}
 		if at := slices.IndexFunc(u.claims[app], func(c claim) bool { return c.Set == own.Set }); at >= 0 {
 			own = u.claims[app][at]
 		}
-		own.Clusters = slices.Compact(slices.Sorted(slices.Values(append(slices.Clone(own.Clusters), cluster))))
+		own.Clusters = slices.Compact(slices.Sorted(slices.Values(slices.Concat(own.Clusters, back.Clusters))))
 		u.putClaim(own)
 	}
 }

@@ -11,8 +11,8 @@ import (
 // A wave guards a release, whichever commit carries it. If generation 7 waits for its canary, and the next commit changes
 // only a later site's replicas, generation 8 goes to that site alone. The canary stands in its first wave with generation 7.
 
-// mostGuards bounds Step.Guards. A newer generation has as a rule withdrawn the oldest.
-const mostGuards = 16
+// manyGuards is the length from which Step.Guards is searched for those that wait no longer.
+const manyGuards = 16
 
 func standingOf(submission api.Submission) []string {
 	if submission.Waves == nil {
@@ -44,6 +44,13 @@ func (u *update) guard(submission api.Submission, generation Generation) {
 // guardRollout may be repeated.
 func (u *update) guardRollout(rollout Rollout) {
 	generation, _ := u.Generation(rollout.App, rollout.Generation)
+	known := map[uint64]bool{}
+	waits := func(number uint64) bool {
+		if _, asked := known[number]; !asked {
+			known[number] = hasShutWave(u.Ledger, Rollout{rollout.App, number})
+		}
+		return known[number]
+	}
 	for _, cluster := range generation.standing() {
 		pair := u.Pair(cluster, rollout.App)
 		stood, _ := u.StepBefore(cluster, rollout.App, rollout.Generation)
@@ -52,11 +59,28 @@ func (u *update) guardRollout(rollout Rollout) {
 		}
 		pair = pair.clone()
 		step := pair.step(stood.Generation)
-		step.Guards = lastOf(append(slices.Clone(step.Guards), rollout.Generation), mostGuards)
+		step.Guards = slices.Clone(step.Guards)
+		if len(step.Guards) >= manyGuards {
+			step.Guards = slices.DeleteFunc(step.Guards, func(guard uint64) bool { return !waits(guard) })
+		}
+		step.Guards = append(step.Guards, rollout.Generation)
 		u.saveStep(pair, *step)
 		u.savePair(pair)
 	}
 	u.advance(rollout.App, rollout.Generation)
+}
+
+// hasShutWave reports whether any cluster may yet begin a rollout by the opening of its wave.
+func hasShutWave(l *Ledger, rollout Rollout) bool {
+	generation, _ := l.Generation(rollout.App, rollout.Generation)
+	return slices.ContainsFunc(generation.Clusters, func(cluster string) bool {
+		pair := l.Pair(cluster, rollout.App)
+		if pair == nil || pair.step(rollout.Generation) == nil {
+			return false
+		}
+		step := *pair.step(rollout.Generation)
+		return step.Queued && !step.Settled() && l.WithdrawnBy(pair, step) == 0
+	})
 }
 
 // standing lists the clusters of a generation's waves that are not its targets.

@@ -65,8 +65,7 @@ func (l *Ledger) resultFor(cluster, app string, generation Generation) result {
 	case !generation.Hotfix, sent && own != resultSkipped:
 		return own
 	}
-	// Generation would take the memo's lock, which Progress holds.
-	if second, saved := get[Generation](l.state, generationKey(app, generation.Number+1)); saved && !among(second.Clusters, cluster) {
+	if _, targeted := l.Step(cluster, app, generation.Number+1); !targeted && l.Latest(app) > generation.Number {
 		return resultProven
 	}
 	return l.resultOf(cluster, app, generation.Number+1)

@@ -94,6 +94,7 @@ func (l *Ledger) Rehearse(caller api.Caller, submits []Submit, now int64, drafte
 }
 
 // scratch is a copy of the ledger that shares nothing which saving some submissions would change.
+// It does share the steps of other apps' pairs, so a rule must clone such a pair before it revises one.
 func (l *Ledger) scratch(submits []Submit) *Ledger {
 	scratch := *l
 	scratch.changed, scratch.deciding, scratch.memo, scratch.news, scratch.unhashed = func(Change) {}, nil, newMemo(), News{}, nil

@@ -1,10 +1,11 @@
 package ledger
 
 import (
+	"slices"
+
 	"lodestar/api"
 	"lodestar/internal/platform/units"
 	"lodestar/internal/protocol/spec"
-	"slices"
 )
 
 // Between a restore and a cluster's next report, the ledger knows that it may lack generations there, but not which.

@@ -109,7 +109,7 @@ func (u *update) openWave(app string, generation Generation) {
 	}
 	generation.Waves = new(*generation.Waves)
 	generation.Waves.Open++
-	u.put(generationKey(app, generation.Number), generation)
+	putGeneration(u, app, generation)
 	// The wave may have been retired whole, or have opened by itself and reported first.
 	u.advance(app, generation.Number)
 	generation, _ = u.Generation(app, generation.Number)

@@ -104,7 +104,7 @@ func (u *update) haltWaves(app *App, retreat Generation) {
 				generation.Waves.TakenBack = append(generation.Waves.TakenBack, cluster)
 			}
 		}
-		u.put(generationKey(app.Name, number), generation)
+		putGeneration(u, app.Name, generation)
 		u.reconsider(app.Name, generation)
 	}
 }

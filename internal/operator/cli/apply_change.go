@@ -150,7 +150,7 @@ func (a *applier) send(ctx context.Context, set apply.Set, changes []*change, re
 	if err := a.checkStillClaimed(ctx, set, removals); err != nil {
 		return nil, []error{err}
 	}
-	parts := divide(slices.Concat(members, removals))
+	parts := divide(slices.Concat(members, removals), api.MostChangePairs(len(a.clusters)))
 	if len(parts) > 1 && !a.split {
 		return nil, []error{exit.Refused.Errorf("this is more than one change can hold, so a part of it could be saved without the rest; apply less at once, or give --split")}
 	} else if len(parts) > 1 {
@@ -257,7 +257,7 @@ func (a *applier) prepare(ctx context.Context, c *change, described map[string]b
 }
 
 // divide keeps each part within the limits of a change, and of a request. Nearly always there is one.
-func divide(members []api.Member) (parts [][]api.Member) {
+func divide(members []api.Member, mostPairs int) (parts [][]api.Member) {
 	const mostBytes, mostStored = 3 << 20, 6 << 20
 	var pairs, bytes, stored int
 	for _, member := range members {
@@ -271,7 +271,7 @@ func divide(members []api.Member) (parts [][]api.Member) {
 		}
 		size := copies*len(settings) + 2*len(own)
 		pairs, bytes, stored = pairs+len(deploy.Targets.Clusters), bytes+len(encoded), stored+size
-		full := pairs > api.MaxChangePairs || bytes > mostBytes || stored > mostStored
+		full := pairs > mostPairs || bytes > mostBytes || stored > mostStored
 		if parts == nil || full || len(parts[len(parts)-1]) == api.MaxChangeApps {
 			parts, pairs, bytes, stored = append(parts, nil), len(deploy.Targets.Clusters), len(encoded), size
 		}

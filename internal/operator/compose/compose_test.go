@@ -36,7 +36,7 @@ func project(t *testing.T, files map[string]string) (stack compose.Stack, out st
 func applied(stack compose.Stack, out string) map[string]apply.File {
 	must(0, stack.Write())
 	files := map[string]apply.File{}
-	for _, file := range must(apply.Read(out, nil)).Files {
+	for _, file := range must(apply.Read(out, func() ([]string, error) { return nil, nil })).Files {
 		files[file.Metadata.Name] = file
 	}
 	return files

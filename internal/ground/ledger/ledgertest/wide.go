@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/google/btree"
@@ -19,10 +20,15 @@ import (
 )
 
 // orderedState is a key space whose scans do not sort it.
-type orderedState struct{ *btree.BTreeG[disk.Change] }
+type orderedState struct {
+	*btree.BTreeG[disk.Change]
+	// Read counts the bytes of the values that have been.
+	Read *atomic.Int64
+}
 
 func (s orderedState) Get(key string) ([]byte, bool) {
 	found, ok := s.BTreeG.Get(disk.Change{Key: key})
+	s.Read.Add(int64(len(found.Value)))
 	return found.Value, ok
 }
 
@@ -31,7 +37,13 @@ func (s orderedState) Scan(prefix string, visit func(string, []byte) bool) {
 }
 
 func (s orderedState) ScanFrom(prefix, start string, visit func(string, []byte) bool) {
-	s.AscendGreaterOrEqual(disk.Change{Key: max(prefix, start)}, func(c disk.Change) bool { return strings.HasPrefix(c.Key, prefix) && visit(c.Key, c.Value) })
+	s.AscendGreaterOrEqual(disk.Change{Key: max(prefix, start)}, func(c disk.Change) bool {
+		if !strings.HasPrefix(c.Key, prefix) {
+			return false
+		}
+		s.Read.Add(int64(len(c.Value)))
+		return visit(c.Key, c.Value)
+	})
 }
 
 func (s orderedState) Set(key string, value []byte) {
@@ -40,7 +52,7 @@ func (s orderedState) Set(key string, value []byte) {
 
 func (s orderedState) Delete(key string) { s.BTreeG.Delete(disk.Change{Key: key}) }
 
-// Wide is a leader's ledger of 2,000 sites, each of which runs 100 apps.
+// Wide is a leader's ledger of many sites.
 type Wide struct {
 	*ledger.Ledger
 	State    orderedState
@@ -51,10 +63,9 @@ type Wide struct {
 	Logged, Noted int
 }
 
-// NewWide takes some seconds.
-func NewWide(b *testing.B) *Wide {
-	const sites, apps = 2000, 100
-	w := &Wide{State: orderedState{btree.NewG(16, func(a, b disk.Change) bool { return a.Key < b.Key })}, reports: make([]message.Report, sites)}
+// NewEmptyWide has no apps.
+func NewEmptyWide(sites int) *Wide {
+	w := &Wide{State: orderedState{btree.NewG(16, func(a, b disk.Change) bool { return a.Key < b.Key }), new(atomic.Int64)}, reports: make([]message.Report, sites)}
 	w.Ledger = ledger.New(func(ledger.Change) { w.Noted++ })
 	w.Load(w.State)
 	fleet, charter := Fleet(), Charter(level.Top)
@@ -65,6 +76,13 @@ func NewWide(b *testing.B) *Wide {
 		charter.Members = append(charter.Members, message.Member{Node: contact.Node(10 + i), Name: w.Names[i], Role: message.Cluster, Level: level.Top})
 	}
 	w.Apply(w.State, 0, ledger.Command{Found: &ledger.Founding{Fleet: fleet, Charter: charter}}.Encode())
+	return w
+}
+
+// NewWide has 2,000 sites, each of which runs 100 apps. It takes some seconds.
+func NewWide(b *testing.B) *Wide {
+	const sites, apps = 2000, 100
+	w := NewEmptyWide(sites)
 	for app := range apps {
 		w.Deploy(b, fmt.Sprintf("app-%02d", app), nil)
 		for site := range sites {
@@ -78,7 +96,8 @@ func NewWide(b *testing.B) *Wide {
 }
 
 // Commit takes commands through the log.
-func (w *Wide) Commit(b *testing.B, commands ...ledger.Command) {
+func (w *Wide) Commit(b testing.TB, commands ...ledger.Command) {
+	b.Helper()
 	var batch []ledger.Undecided
 	for _, command := range commands {
 		batch = append(batch, ledger.Undecided{Command: command.Encode()})

@@ -1,0 +1,11 @@
+# A deploy that exited with 2 was saved all the same
+
+**Found by** the tester of wide fleets, with no fault. A deploy of 26 kB of settings and one override to 2,000 sites was refused for its size, and `history` then had it.
+
+**Cause.** A client that waits asks the other replicas too. A follower refused the command, outside the log, and the leader had no such bound. Any refusal that a replica made by itself could do the same, as for a label that had just been removed.
+
+**Fix.** Every replica checks a command's size before it asks who leads, and a follower sends a long one in parts. From level 5 equal specs are sent and stored once, so few are long. A submission or a change that a replica refuses by itself is closed in the log first, and gets whichever answer came first.
+
+**Cost.** Such a refusal takes one more write, and is final for its request id, like any other.
+
+**Test.** `TestARequestThatOneReplicaRefusesIsSavedByNoOther`, `TestAFollowerSavesADeployThatNoEntryHolds`, `TestEqualSpecsAreSentAndStoredOnceWhereEveryReplicaReadsThat`.
