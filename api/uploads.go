@@ -15,6 +15,8 @@ type AppFile struct {
 	Waves    *Waves   `json:"waves,omitempty"`
 	// Release is set if the file names one that the ground has.
 	Release digest.Sum `json:"release,omitzero"`
+	// ArtifactBy is set if no one archive can stand for the file's artifacts, since it has one for each cluster or architecture.
+	ArtifactBy string `json:"artifactBy,omitempty" enum:"cluster,architecture"`
 	// Secrets names those whose values the submission must give.
 	Secrets []string `json:"secrets,omitempty"`
 }

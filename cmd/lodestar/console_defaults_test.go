@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/chromedp/chromedp/kb"
+
 	"lodestar/api"
 )
 
@@ -80,4 +82,59 @@ func TestConsoleRollsBackTheClustersThatHaveTheAppAndNotItsNewestRemoval(t *test
 		b.ticked("moon")
 		b.confirm("Close")
 	}
+}
+
+func TestConsoleGivesNoClusterAnothersArtifact(t *testing.T) {
+	t.Parallel()
+	b, dir := newStation(t).console(), t.TempDir()
+	file := func(name, artifact, clusters string) string {
+		return write(t, filepath.Join(dir, name), "metadata: {name: hello}\nspec: {"+artifact+", command: [sh, run.sh], targets: {clusters: ["+clusters+"]}}\n")
+	}
+	const own = "artifact: './charts/$(LODESTAR_CLUSTER).tgz'"
+	b.goTo("d", "Deploy")
+	b.choose("spec", file("own.yaml", own, "moon, mars"))
+	b.choose("archive", zipOf(t, filepath.Join(filepath.Dir(writeApp(t, 1)), "files")))
+	b.sees("B, release", "A forecast needs a single cluster")
+	b.until(primaryIsDisabled)
+	b.choose("spec", file("mixed.yaml", "artifacts: {amd64: ./a, arm64: ./b}", "moon, mars"))
+	b.sees("A forecast needs clusters of one architecture")
+
+	b.choose("spec", file("canary.yaml", own, "moon"))
+	b.press("Deploy generation 1")
+	b.until(`location.hash.startsWith('#/app')`)
+	b.goTo("d", "Deploy")
+	b.choose("spec", file("promoted.yaml", "artifact: ./any", "mars"))
+	b.until(`document.querySelector('select[name=release]')?.options.length === 3`)
+	b.fill("Release", kb.End)
+	b.sees("may be another cluster's own")
+}
+
+func TestConsoleKeepsWhatWasChosenForAnAppAndNothingOfAnothers(t *testing.T) {
+	t.Parallel()
+	s, dir := newStation(t), t.TempDir()
+	tinyDeploy(t, s.client(), "hello", "one", "mars")
+	b := s.console()
+	file := func(name, app, more string) string {
+		return write(t, filepath.Join(dir, name), "metadata: {name: "+app+"}\nspec: {artifact: ./files, command: [sh, run.sh], "+more+"}\n")
+	}
+	const waved, release = "targets: {clusters: [moon, mars], waves: [{ring: canary}]}", `document.querySelector('select[name=release]')`
+	b.goTo("d", "Deploy")
+	b.choose("spec", file("refused.yaml", "other", "moons: 2"))
+	b.sees("moons")
+	b.choose("archive", zipOf(t, filepath.Join(filepath.Dir(writeApp(t, 1)), "files")))
+	b.sees("B, release")
+	b.choose("spec", file("first.yaml", "hello", waved))
+	b.sees("first.yaml: the app hello", "A forecast needs an archive.")
+
+	b.until(release + `?.options.length === 3`)
+	b.fill("Release", kb.ArrowDown)
+	// The fleet is too small for the button to offer a second wave.
+	evaluate[bool](b, `[...document.querySelectorAll('button')].filter(b => b.innerText === 'Add a wave').every(b => (b.disabled = false, b.click(), true))`)
+	b.sees("Wave 2")
+	evaluate[bool](b, strings.Replace(holdUploads, "archives", "specs", 1))
+	b.choose("spec", file("edited.yaml", "hello", waved))
+	b.sees("A forecast needs an app file")
+	evaluate[bool](b, `release(), true`)
+	b.sees("edited.yaml: the app hello", "Wave 1, the canary", "Wave 2")
+	b.until(release + `?.value === 'running'`)
 }

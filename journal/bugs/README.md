@@ -167,6 +167,7 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 ## Commands and the console
 - [`apply` ignored a `required` that was added to a file](apply-ignores-required.md)
 - [`apply` lost track of a file in a subdirectory, and passed over a link in silence](apply-one-file-or-a-link.md)
+- [The console deployed, or offered to deploy, other code than was chosen](console-deploys-the-wrong-code.md)
 - [`apply` passed over an app file whose name began like an own artifact's](apply-passes-over-a-like-named-file.md)
 - [A retry with own values succeeded falsely, or was refused](retry-with-own-values.md)
 - [`apply` saved part of a commit whose apps need each other's new generations](apply-saves-half-a-circle.md)

@@ -69,8 +69,18 @@ func (turns specTurns) readSpec(ctx context.Context, in *file) (api.AppFile, err
 	}
 	return api.AppFile{
 		App: parsed.Metadata.Name, Version: parsed.Metadata.Version, Spec: parsed.Spec.App, Required: parsed.Spec.Required, Secrets: slices.Sorted(maps.Keys(parsed.Spec.Secrets)),
-		Targets: api.TargetsOf(parsed), Waves: api.WavesOf(parsed), Release: parsed.Spec.Release,
+		Targets: api.TargetsOf(parsed), Waves: api.WavesOf(parsed), Release: parsed.Spec.Release, ArtifactBy: artifactBy(parsed),
 	}, nil
+}
+
+func artifactBy(file spec.AppFile) string {
+	switch {
+	case file.HasOwnArtifacts():
+		return "cluster"
+	case len(file.Spec.Artifacts) > 0:
+		return "architecture"
+	}
+	return ""
 }
 
 func (s *Server) storeArchive(ctx context.Context, in *file) (api.Archive, error) {

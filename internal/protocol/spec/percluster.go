@@ -240,9 +240,14 @@ func (f *AppFile) readCommonSecrets() error {
 	return every.Validate(f.Spec.App)
 }
 
+// HasOwnArtifacts reports whether each cluster has an artifact of its own.
+func (f AppFile) HasOwnArtifacts() bool {
+	return slices.ContainsFunc(slices.AppendSeq([]string{f.Spec.Artifact}, maps.Values(f.Spec.Artifacts)), NamesCluster)
+}
+
 // OwnBuild names a key by which clusters differ in more than one signature can list: see signing.NewTree. It is empty if there is none.
 func (f AppFile) OwnBuild() string {
-	if slices.ContainsFunc(slices.AppendSeq([]string{f.Spec.Artifact}, maps.Values(f.Spec.Artifacts)), NamesCluster) {
+	if f.HasOwnArtifacts() {
 		return "spec.artifact"
 	}
 	for i, o := range f.Spec.Overrides {

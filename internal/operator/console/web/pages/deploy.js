@@ -12,7 +12,7 @@ import {href, route} from '../route.js';
 import {upload} from '../upload.js';
 
 const blank = app => ({
-  app, spec: null, archive: null, fix: null, secrets: {}, targets: new Set(), waves: [], values: {priority: 'routine', release: 'own', hotfix: 'none'}, change: new Change(), forecaster: new Forecaster(),
+  app, spec: null, archive: null, fix: null, secrets: {}, targets: new Set(), waves: [], fileWaves: [], values: {priority: 'routine', release: 'own', hotfix: 'none'}, change: new Change(), forecaster: new Forecaster(),
 });
 
 // Each app has its own draft, which outlives a visit to another page.
@@ -22,6 +22,8 @@ const drafts = new Map();
 async function send(draft, name, path, file) {
   draft[name]?.stop.abort();
   const sent = draft[name] = {file, share: 0, stop: new AbortController()};
+  // An archive is the code of the app file that it was chosen beside, or else of the first to follow.
+  for (const archive of [draft.archive, draft.fix]) if (archive) archive.beside ??= draft.spec;
   redraw();
   try {
     Object.assign(sent, await upload(path, file, share => { sent.share = share; redraw(); }, sent.stop.signal));
@@ -32,9 +34,9 @@ async function send(draft, name, path, file) {
   return sent;
 }
 
-function dropArchive(draft) {
-  draft.archive.stop.abort();
-  draft.archive = null;
+function dropArchive(draft, name) {
+  draft[name].stop.abort();
+  draft[name] = null;
   redraw();
 }
 
@@ -42,20 +44,23 @@ async function chooseSpec(draft, file) {
   // What an earlier file ticked goes with it. What the person ticked stays.
   if (draft.suggested === String([...draft.targets].sort())) draft.targets.clear();
   draft.suggested = null;
-  if (draft.wavesOfFile) Object.assign(draft, {waves: [], wavesOfFile: false});
+  draft.waves = draft.waves.filter(wave => !draft.fileWaves.includes(wave));
   const sent = await send(draft, 'spec', 'specs', file);
   if (sent !== draft.spec || !sent.answer) return;
   if (draft.fileOf && draft.fileOf !== sent.answer.app) dropReleases(draft);
+  for (const name of ['archive', 'fix']) if (draft[name] && draft[name].beside.answer?.app !== sent.answer.app) dropArchive(draft, name);
   // A typed secret outlives an edit of its app's file, and reaches no other app.
   const typed = draft.fileOf === sent.answer.app ? draft.secrets : {};
   draft.secrets = Object.fromEntries(Object.entries(typed).filter(([name]) => sent.answer.secrets?.includes(name)));
   draft.fileOf = sent.answer.app;
   // Its waves are set at once, and empty, so that nothing can be deployed past its canary while their clusters are looked up.
-  const ownWaves = draft.waves.length === 0 && sent.answer.waves?.first;
-  if (ownWaves) Object.assign(draft, {waves: ownWaves.map(() => new Set()), wavesOfFile: true});
+  // Waves that were made by hand take their place, unless they were added to an earlier file's.
+  const ownWaves = (draft.waves.length === 0 || draft.fileWaves.length > 0) && sent.answer.waves?.first || [];
+  draft.fileWaves = ownWaves.map(() => new Set());
+  draft.waves.unshift(...draft.fileWaves);
   const [known, rows] = await Promise.all([read('clusters') ?? get('clusters'), get(withQuery('status', {app: sent.answer.app, noForecast: true}))]).catch(() => []);
   if (!known || sent !== draft.spec) return;
-  if (ownWaves) draft.waves = ownWaves.map(targets => new Set(targetsOf({targets}, known, rows)));
+  for (const [i, targets] of ownWaves.entries()) for (const name of targetsOf({targets}, known, rows)) draft.fileWaves[i].add(name);
   if (draft.targets.size === 0) suggestTargets(draft, known, rows);
   redraw();
 }
@@ -100,12 +105,22 @@ function waves(draft) {
   });
 }
 
+// narrowerTargets says which targets one archive can serve, if it is for more than that. Only the command line reads an artifact for each.
+function narrowerTargets({spec, targets, values}) {
+  const by = spec?.answer?.artifactBy;
+  if (!by || targets.size < 2 || values.release !== 'own' && values.hotfix !== 'archive') return null;
+  const architectures = ({labels, architectures}) => labels?.architecture ? [labels.architecture] : architectures ?? [];
+  const kinds = (read('clusters') ?? []).filter(({name}) => targets.has(name)).map(architectures);
+  if (by === 'architecture' && kinds.length > 0 && kinds.every(kind => kind.length === 1 && kind[0] === kinds[0][0])) return null;
+  return `${by === 'cluster' ? 'a single cluster' : 'clusters of one architecture'}, since the file has an artifact for each ${by}`;
+}
+
 function missing(draft) {
   const {spec, targets, secrets} = draft;
   return [
     !spec?.answer && 'an app file', !releaseOf(draft) && 'an archive', targets.size === 0 && 'at least one cluster',
     spec?.answer?.secrets?.some(name => !secrets[name]) && 'a value for each secret', waves(draft).some(wave => wave.clusters.length === 0) && 'a cluster for each wave',
-    draft.values.hotfix === 'archive' && !draft.fix?.answer && 'the hotfix’s archive',
+    draft.values.hotfix === 'archive' && !draft.fix?.answer && 'the hotfix’s archive', narrowerTargets(draft),
   ].filter(Boolean);
 }
 
@@ -126,7 +141,7 @@ function releaseOf(draft) {
 }
 
 function releaseField(draft) {
-  const app = draft.spec?.answer?.app, apps = app ? read('apps', anyApp) : [];
+  const app = draft.spec?.answer?.app, apps = app && read('apps', anyApp);
   if (!apps) return null;
   if (!apps.includes(app)) return void (draft.values.release = 'own');
   const earlier = read(withQuery('history', {app, limit: 20}), app)?.filter(entry => entry.action === 'deploy' && entry.clusters.some(outcome => outcome.release)) ?? [];
@@ -149,7 +164,7 @@ async function narrow(draft) {
 function submission(draft) {
   const {spec: {answer: file}, values} = draft, first = waves(draft).map(({clusters}) => ({clusters}));
   return {
-    action: 'deploy', app: file.app, version: file.version, spec: file.spec, ...releaseOf(draft), secrets: draft.secrets, targets: {clusters: [...draft.targets].sort()},
+    action: 'deploy', app: file.app, version: file.version, spec: file.spec, ...releaseOf(draft), ownReleases: file.artifactBy === 'cluster', secrets: draft.secrets, targets: {clusters: [...draft.targets].sort()},
     priority: values.priority, message: values.message, required: file.required || values.required, abandon: values.abandon, breakFreeze: values.breakFreeze,
     hotfix: {running: {}, archive: {release: stored(draft, draft.fix)?.release, builtOn: Number(values.builtOn) || undefined}}[values.hotfix],
     notBefore: values.at ? `${values.at}:00Z` : undefined,
@@ -199,7 +214,7 @@ export function deployPage({app = ''}) {
         values.release === 'own' && fileField(draft, 'archive', 'Archive', file => send(draft, 'archive', 'archives', file), 'A tar, a zip or an image archive. It replaces spec.artifact.',
           () => [`${size(bytes)}, release `, releaseName({release: stored(draft).release, version: draft.spec?.answer?.version}),
             draft.overQuota === choice(draft) && warning(' Inflated, it is over a quota. Its layers stay compressed, so upgrades may send far more.')]),
-        values.release === 'own' && draft.archive && draft.spec?.answer?.release && h('p.actions', button('Use the file’s release instead', () => dropArchive(draft))),
+        values.release === 'own' && draft.archive && draft.spec?.answer?.release && h('p.actions', button('Use the file’s release instead', () => dropArchive(draft, 'archive'))),
         draft.spec?.answer?.secrets?.map(name => secret(draft.secrets, name)))),
       card('2. Where', null, h('div.fields', picker('Clusters', clusters, draft.targets),
         h('p.actions', button('Keep those that differ', () => narrow(draft), {disabled: needed.length > 0 || values.release !== 'own'}),
