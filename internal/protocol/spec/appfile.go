@@ -94,10 +94,7 @@ func (f AppFile) layers() iter.Seq2[string, Override] {
 }
 
 func (f AppFile) sources(path string) []string {
-	var paths []string
-	for _, artifact := range slices.AppendSeq([]string{f.Spec.Artifact}, maps.Values(f.Spec.Artifacts)) {
-		paths = append(paths, artifact)
-	}
+	paths := slices.AppendSeq([]string{f.Spec.Artifact}, maps.Values(f.Spec.Artifacts))
 	for _, layer := range f.layers() {
 		for _, file := range layer.Files {
 			paths = append(paths, Beside(path, file.Source))
