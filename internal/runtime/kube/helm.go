@@ -31,9 +31,14 @@ func (o Object) DeletedWhen(policy string) bool {
 	return slices.Contains(o.annotationList("helm.sh/hook-delete-policy"), policy)
 }
 
+// HasDeletePolicy reports whether a hook states one.
+func (o Object) HasDeletePolicy() bool {
+	return len(o.annotationList("helm.sh/hook-delete-policy")) > 0
+}
+
 // DeletedBeforeCreation reports whether a hook has the policy before-hook-creation, which one with no policy has.
 func (o Object) DeletedBeforeCreation() bool {
-	return len(o.annotationList("helm.sh/hook-delete-policy")) == 0 || o.DeletedWhen("before-hook-creation")
+	return !o.HasDeletePolicy() || o.DeletedWhen("before-hook-creation")
 }
 
 // Kept reports whether an object asks to outlive its release.

@@ -94,7 +94,7 @@ func (p *planner) listOwnSetsClaims(manifest kube.Object) error {
 	return p.listClaims(set)
 }
 
-// keepOwnedClaims is nil once the garbage collector would delete no claim along with an object. Each that it would
+// keepOwnedClaims is nil once the garbage collector would delete no claim or snapshot along with an object. Each that it would
 // becomes its own owner too, since an operator may put back an owner that is taken away. A purge then deletes them like
 // any others, and so spares one that is kept or in use. A StatefulSet's own are left to detachClaims.
 func (p *planner) keepOwnedClaims(doomed kube.Object) error {
@@ -107,6 +107,13 @@ func (p *planner) keepOwnedClaims(doomed kube.Object) error {
 		return nil
 	} else if err != nil {
 		return fmt.Errorf("cannot tell which claims would go with it: %w", err)
+	}
+	if mayOwnData {
+		snapshots, err := p.list(snapshotKind, doomed.Ref().Namespace, "")
+		if errors.Is(err, kube.ErrNotYet) && !errors.Is(err, kube.ErrUnknownKind) { // most clusters have no such kind
+			return fmt.Errorf("cannot tell which snapshots would go with it: %w", err)
+		}
+		claims = slices.Concat(claims, snapshots)
 	}
 	return each(claims, func(claim kube.Object) (err error) {
 		if claim.Deleting() || makesClaim(doomed, claim.Ref()) != nil {

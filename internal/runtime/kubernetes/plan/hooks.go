@@ -25,7 +25,7 @@ func runsAround(hook kube.Object, event string) bool {
 	return hasEvent(hook, "pre-"+event) || hasEvent(hook, "post-"+event)
 }
 
-func (p *planner) willRun(hook kube.Object) bool { return runsAround(hook, p.inv.Change.Event) }
+func (v *inventory) willRun(hook kube.Object) bool { return runsAround(hook, v.Change.Event) }
 
 func deleteHooks(hooks []kube.Object) []kube.Object {
 	return those(hooks, func(hook kube.Object) bool { return runsAround(hook, "delete") })
@@ -36,7 +36,7 @@ func deleteHooks(hooks []kube.Object) []kube.Object {
 // runs them at once, so an install's pods may wait for one, as may a pod that is held by an init container.
 func (p *planner) podsMayAwaitHooks() bool {
 	event := "post-" + p.inv.Change.Event
-	if p.inv.Change.isDone(event) || len(p.hooksOf(event)) == 0 || p.waited("readiness") < p.patience() {
+	if p.inv.Change.isDone(event) || len(p.want.hooksOf(event)) == 0 || p.waited("readiness") < p.patience() {
 		return false
 	}
 	return p.inv.Change.Event == install || slices.ContainsFunc(p.want.objects, func(object kube.Object) bool {
@@ -49,8 +49,8 @@ func (p *planner) podsMayAwaitHooks() bool {
 }
 
 // hooksOf lists an event's hooks in Helm's order. Among equal weights, a Job comes after the account and settings that it needs.
-func (p *planner) hooksOf(event string) []kube.Object {
-	hooks := those(p.want.hooks, func(hook kube.Object) bool { return hasEvent(hook, event) })
+func (r release) hooksOf(event string) []kube.Object {
+	hooks := those(r.hooks, func(hook kube.Object) bool { return hasEvent(hook, event) })
 	slices.SortStableFunc(hooks, func(x, y kube.Object) int {
 		return cmp.Or(cmp.Compare(x.HookWeight(), y.HookWeight()), hookRank(x)-hookRank(y), strings.Compare(x.Ref().Name, y.Ref().Name))
 	})
@@ -72,7 +72,7 @@ func hookName(hook kube.Object, event string) string {
 // runHooks runs an event's hooks one by one, and is nil once they are over. A failure fails an install or an
 // upgrade, and holds up a removal before it has deleted anything. What undoes a failure goes on without them.
 func (p *planner) runHooks(event string) error {
-	hooks, change := p.hooksOf(event), &p.inv.Change
+	hooks, change := p.want.hooksOf(event), &p.inv.Change
 	if len(hooks) == 0 {
 		return nil
 	}
@@ -123,6 +123,8 @@ func (p *planner) runHook(hook kube.Object, event string) error {
 		err = p.startHook(hook.Clone(), live, run)
 	case runsOnce(hook.Ref()):
 		err = p.followHook(hook, live, event)
+	case isCustom(hook.Ref()):
+		err = followCustomHook(p, live, event)
 	}
 	if err != nil {
 		return fmt.Errorf("%s: %w", name, err)
@@ -132,8 +134,8 @@ func (p *planner) runHook(hook kube.Object, event string) error {
 	return nil
 }
 
-func (p *planner) isOrdinaryToo(hook kube.Object) bool {
-	return slices.ContainsFunc(p.want.objects, func(object kube.Object) bool { return object.Ref().Same(hook.Ref()) })
+func (r release) isOrdinaryToo(hook kube.Object) bool {
+	return slices.ContainsFunc(r.objects, func(object kube.Object) bool { return object.Ref().Same(hook.Ref()) })
 }
 
 func (p *planner) startHook(manifest, live kube.Object, run string) error {
@@ -145,17 +147,18 @@ func (p *planner) startHook(manifest, live kube.Object, run string) error {
 		return errLeaving
 	case live != nil && runsOnce(live.Ref()):
 		return p.makeRoom(live)
-	case isMadeAnew(manifest, live) && !p.isOrdinaryToo(manifest):
+	case p.want.isMadeAnew(manifest, live, p.inv):
 		return clearForHook(p, manifest, live)
 	case manifest.Ref().Type() == kube.Job:
 		delete(manifest.Map("spec"), expiry)
-	case live.Ref().Type() == "Secret" && p.keepsPasswords(manifest): // the kept claims need those passwords
+	case live.Ref().Type() == "Secret" && p.inv.keepsPasswords(manifest): // the kept claims need those passwords
 		p.note("%v keeps the values of an earlier install, until a purge", live.Ref())
 		for key, value := range live.Map("data") {
 			manifest.Set(value, "data", key)
 		}
 	}
 	leaveFilledKeys(manifest, live)
+	markDisposable(manifest, live)
 	manifest.Annotate(runAnnotation, run)
 	manifest.Annotate(stampAnnotation, p.Version)
 	if manifest.Ref().Type() == kube.Job {
@@ -172,11 +175,7 @@ func (p *planner) followHook(hook, live kube.Object, event string) error {
 		return errors.New(strings.Join(append([]string{state}, p.troublesBeside(live)...), ": "))
 	}
 	if kube.IsOver(live) {
-		// Nobody may be there to try a removal again.
-		if event == preDelete && p.waited("another try", live.UID()) > p.WallDeadline() {
-			return p.discard(live, "to run it again")
-		}
-		return explain("it failed")
+		return cmp.Or(p.retryHook(live, event), explain("it failed"))
 	}
 	if pullsFromElsewhere(hook, live) {
 		if begun, err := p.hasBegun(live); err != nil {
@@ -192,6 +191,14 @@ func (p *planner) followHook(hook, live kube.Object, event string) error {
 	return kube.NotYet(explain("it has not completed"))
 }
 
+// retryHook discards a failed pre-delete hook after each deadline, and is otherwise nil. Nobody may be there to try a removal again.
+func (p *planner) retryHook(live kube.Object, event string) error {
+	if event == preDelete && p.waited("another try", live.UID()) > p.WallDeadline() {
+		return p.discard(live, "to run it again")
+	}
+	return nil
+}
+
 // clearHook follows the delete policy of a hook whose event is over. One that was given up before it began must not run later.
 func (p *planner) clearHook(hook kube.Object, event string) {
 	policy := "hook-failed"
@@ -200,12 +207,12 @@ func (p *planner) clearHook(hook kube.Object, event string) {
 		policy = "hook-succeeded"
 	}
 	live, _ := p.own(hook.Ref()) // the next plan tries again
-	if live.Annotation(runAnnotation) != p.inv.Change.Run+" "+event || live.Deleting() || p.awaitHook(live) != nil {
+	if live.Annotation(runAnnotation) != p.inv.Change.Run+" "+event || live.Deleting() {
 		return
 	}
 	givenUp := !succeeded && runsOnce(live.Ref()) && !kube.IsOver(live)
 	if (hook.DeletedWhen(policy) || givenUp) && !kube.HoldsData(hook.Ref()) && !p.inv.isAdopted(hook.Ref()) {
-		p.tidy("", deletion(live))
+		p.aside(func() error { return p.destroy(live, "") })
 	} else if succeeded {
 		p.letExpire(hook, live)
 	}
@@ -216,14 +223,21 @@ func (p *planner) clearHook(hook kube.Object, event string) {
 func (p *planner) awaitHooks(except ...kube.Ref) error {
 	var errs []error
 	for _, ref := range p.inv.Objects {
-		if runsOnce(ref) && !lists(except, ref) {
-			live, err := p.own(ref)
-			if isOpenHook(live) {
+		var err error
+		switch {
+		case lists(except, ref):
+		case runsOnce(ref):
+			var live kube.Object
+			if live, err = p.own(ref); isOpenHook(live) {
 				err = p.discard(live, "a hook that is given up")
 			}
-			if !isLasting(err) {
-				errs = append(errs, about(ref, err))
+		case isCustom(ref) && !p.want.isOrdinaryToo(ref.Object()):
+			if live, _ := p.own(ref); !isUnawaited(live) { // what serves it may be down, and a hook may be needed to mend that
+				err = p.awaitHook(live)
 			}
+		}
+		if !isLasting(err) {
+			errs = append(errs, about(ref, err))
 		}
 	}
 	return sum(errs...)
@@ -235,10 +249,17 @@ func isOpenHook(live kube.Object) bool {
 
 // awaitHook keeps a hook that is at work from being deleted. Nothing tells a slow one from a hung one, so only an operator gives it up.
 func (p *planner) awaitHook(live kube.Object) error {
-	if p.Abandon || !isOpenHook(live) {
-		return nil
+	var begun bool
+	var err error
+	switch {
+	case p.Abandon:
+	case isOpenHook(live):
+		begun, err = p.hasBegun(live)
+	case isCustom(live.Ref()) && live.Annotation(runAnnotation) != "" && !live.Deleting():
+		var work customWork
+		work, err = p.workOf(live)
+		begun = work.progress == kube.Working
 	}
-	begun, err := p.hasBegun(live)
 	if begun {
 		return notYet("waiting for an earlier rollout's hook to end, unless --abandon gives it up")
 	}
@@ -249,11 +270,11 @@ func (p *planner) awaitHook(live kube.Object) error {
 // has come back. A later version's upgrade may have written it, and no rollback event need. One that only an
 // install makes, such as a password, was never this version's to write, unless a version that is being undone did.
 func (p *planner) restoreHook(hook kube.Object) error {
-	if p.inv.Change.Event != rollback || p.inv.Change.Ready || runsOnce(hook.Ref()) || p.willRun(hook) {
+	if p.inv.Change.Event != rollback || p.inv.Change.Ready || runsOnce(hook.Ref()) || p.inv.willRun(hook) {
 		return nil
 	}
 	live, err := p.get(hook.Ref())
-	if owner(live) != p.App || live.Deleting() || writer(live) == p.Version || p.isOrdinaryToo(hook) || p.inv.isAdopted(hook.Ref()) {
+	if owner(live) != p.App || live.Deleting() || writer(live) == p.Version || p.want.isOrdinaryToo(hook) || p.inv.isAdopted(hook.Ref()) {
 		return err
 	}
 	earlier := p.inv.Good[:max(0, slices.Index(p.inv.Good, p.Version))]
@@ -261,8 +282,20 @@ func (p *planner) restoreHook(hook kube.Object) error {
 	if !runsAround(hook, upgrade) && !isUndone {
 		return nil
 	}
+	if !isCustom(hook.Ref()) {
+		return p.applyOutOfTurn(hook, live)
+	}
+	if serves, err := servesVersion(p, hook, live); !serves {
+		return err
+	}
+	return p.unlessLasting(p.applyOutOfTurn(hook, live), fmt.Sprint(hook.Ref(), " stays as a later version left it"))
+}
+
+// applyOutOfTurn applies a hook for no event.
+func (p *planner) applyOutOfTurn(hook, live kube.Object) error {
 	manifest := hook.Clone()
 	leaveFilledKeys(manifest, live)
+	markDisposable(manifest, live)
 	manifest.Annotate(stampAnnotation, p.Version)
 	return p.apply(manifest, live)
 }

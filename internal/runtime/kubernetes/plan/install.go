@@ -27,8 +27,8 @@ func (p *planner) beginInstall() {
 	}
 }
 
-func (p *planner) onlyInstalls(hook kube.Object) bool {
-	return p.inv.Change.Event == install && !runsAround(hook, upgrade)
+func (v *inventory) onlyInstalls(hook kube.Object) bool {
+	return v.Change.Event == install && !runsAround(hook, upgrade)
 }
 
 // findsData reports whether an earlier install, finished or not, may have left data.
@@ -47,8 +47,8 @@ func (p *planner) findsData() bool {
 }
 
 // mayUse reports whether the version may give a claim to a pod. Nothing says what an operator makes of a custom object.
-func (p *planner) mayUse(claim kube.Ref) bool {
-	return slices.ContainsFunc(p.Objects, func(object kube.Object) bool {
+func (d Desired) mayUse(claim kube.Ref) bool {
+	return slices.ContainsFunc(d.Objects, func(object kube.Object) bool {
 		mounts := slices.ContainsFunc(kube.PodOf(object).List("spec", "volumes"), func(volume kube.Object) bool {
 			return volume.Text("persistentVolumeClaim", "claimName") == claim.Name
 		})
@@ -57,8 +57,8 @@ func (p *planner) mayUse(claim kube.Ref) bool {
 }
 
 // keepsPasswords reports whether a hook's Secret that is there already is to keep its values.
-func (p *planner) keepsPasswords(hook kube.Object) bool {
-	return p.onlyInstalls(hook) && (p.inv.Served || p.inv.Change.FindsData)
+func (v *inventory) keepsPasswords(hook kube.Object) bool {
+	return v.onlyInstalls(hook) && (v.Served || v.Change.FindsData)
 }
 
 // againAnnotation says whether an install's Job may run again on the data that a removal has kept: "true" or "false".
@@ -100,7 +100,7 @@ func repeatOf(job kube.Object, d Desired, v *inventory) repeat {
 // vetRepeats refuses to undo a removal, before the first write, if either choice for a Job may be wrong.
 func vetRepeats(p *planner) error {
 	for _, hook := range p.want.hooks {
-		isInstallsJob := runsOnce(hook.Ref()) && p.willRun(hook) && p.onlyInstalls(hook)
+		isInstallsJob := runsOnce(hook.Ref()) && p.inv.willRun(hook) && p.inv.onlyInstalls(hook)
 		if isInstallsJob && repeatOf(hook, p.Desired, p.inv) == undecided {
 			return fmt.Errorf(`%v may have written values that the removal deleted, and mounts data that it kept; `+
 				`deploy the release to run it again, or with the annotation %s: "false" to leave it out`, hook.Ref(), againAnnotation)
@@ -112,7 +112,7 @@ func vetRepeats(p *planner) error {
 // hasServedItsInstall reports whether a hook is left out, since its work is in the data that a removal has kept.
 func (p *planner) hasServedItsInstall(hook, live kube.Object) bool {
 	switch {
-	case !p.onlyInstalls(hook):
+	case !p.inv.onlyInstalls(hook):
 		return false
 	case runsOnce(hook.Ref()):
 		return repeatOf(hook, p.Desired, p.inv) != runs
@@ -122,7 +122,7 @@ func (p *planner) hasServedItsInstall(hook, live kube.Object) bool {
 
 // markToKeep gives a hook's object the marks by which a removal keeps it, since the hook's event may not have come since it got them.
 func (p *planner) markToKeep(hook kube.Object) error {
-	if !kube.IsData(hook) && !hook.Kept() || p.isOrdinaryToo(hook) {
+	if !kube.IsData(hook) && !hook.Kept() || p.want.isOrdinaryToo(hook) {
 		return nil
 	}
 	live, _ := p.own(hook.Ref()) // the next plan tries again

@@ -176,7 +176,7 @@ func (p *planner) olderImages() []string {
 		}
 	}
 	for _, hook := range p.want.hooks {
-		if !runsOnce(hook.Ref()) && hook["spec"] != nil {
+		if !runsOnce(hook.Ref()) && hook.Ref().Type() != "Secret" {
 			live, _ := p.own(hook.Ref()) // the next plan tries again
 			add(live)
 		}

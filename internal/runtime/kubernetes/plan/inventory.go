@@ -37,6 +37,8 @@ type inventory struct {
 	// the version that they were handed to may still fail.
 	HandedOver []kube.Ref `json:"handedOver,omitempty"`
 	Adopted    []kube.Ref `json:"adopted,omitempty"`
+	// Cleared are the custom hooks that the app may need, and that were deleted for a successor which has yet to be made.
+	Cleared []kube.Ref `json:"cleared,omitempty"`
 	// Good are the latest versions that have been ready, the newest last.
 	Good []string `json:"good,omitempty"`
 	// Scales has the replicas of the workloads that were deleted, and may be made again.
@@ -228,6 +230,7 @@ func (v *inventory) add(ref kube.Ref) {
 
 func (v *inventory) drop(ref kube.Ref) {
 	v.Objects, v.Unused = slices.DeleteFunc(v.Objects, ref.Same), slices.DeleteFunc(v.Unused, ref.Same)
+	v.Cleared = slices.DeleteFunc(v.Cleared, ref.Same)
 	v.forgetHandover(ref)
 	delete(v.Filled, ref.String())
 }

@@ -173,17 +173,21 @@ func (p *planner) redirect(work kube.Object) (stranded bool) {
 
 // redirectStanding has a hook that outlasts its event, such as a database, pull from this machine, and follow a restart. Nothing else of it may change.
 func (p *planner) redirectStanding(hook kube.Object) {
-	if runsOnce(hook.Ref()) || hook["spec"] == nil {
+	if runsOnce(hook.Ref()) {
 		return
 	}
-	p.inv.FirstRestart = cmp.Or(p.inv.FirstRestart, new(p.Restart))
-	live, _ := p.own(hook.Ref()) // the next plan tries again
-	if live == nil || live.Deleting() {
+	if hook["spec"] != nil {
+		p.inv.FirstRestart = cmp.Or(p.inv.FirstRestart, new(p.Restart))
+	} else if len(kube.Mentions(hook)) == 0 {
+		return
+	}
+	live, _ := p.own(hook.Ref())                                                                  // the next plan tries again
+	if live == nil || live.Deleting() || isCustom(hook.Ref()) && kube.ProgressOf(live).IsOver() { // its operator might do the work again
 		return
 	}
 	// One that is about to be applied gets its images so.
-	isDue := !p.inv.Change.Ready && p.willRun(hook) && !strings.HasPrefix(live.Annotation(runAnnotation), p.inv.Change.Run+" ")
-	if isDue || p.isOrdinaryToo(hook) {
+	isDue := !p.inv.Change.Ready && p.inv.willRun(hook) && !strings.HasPrefix(live.Annotation(runAnnotation), p.inv.Change.Run+" ")
+	if isDue || p.want.isOrdinaryToo(hook) {
 		return
 	}
 	next := live.Clone()
@@ -222,7 +226,7 @@ func (p *planner) tendRuns(cron kube.Object) {
 			continue
 		}
 		if live, _ := p.get(job.Ref()); live.UID() == job.UID() && !live.Deleting() {
-			p.tidy(fmt.Sprintf("deleted %v, a run whose image is no longer served", job.Ref()), deletion(live))
+			p.aside(func() error { return p.discard(live, "a run whose image is no longer served") })
 		}
 	}
 }

@@ -203,6 +203,15 @@ func (p *planner) tidy(says string, write kube.Write) {
 	p.out.Actions = append(p.out.Actions, Action{Write: write, Says: says, Aside: true})
 }
 
+// aside runs a part of the plan that the version does not need.
+func (p *planner) aside(part func() error) {
+	actions, _ := p.apart(part) // the next plan tries again
+	for _, action := range actions {
+		action.Aside = true
+		p.out.Actions = append(p.out.Actions, action)
+	}
+}
+
 // apart runs a part of the plan, and returns its actions in place of adding them.
 func (p *planner) apart(part func() error) ([]Action, error) {
 	before := p.out.Actions

@@ -83,7 +83,7 @@ func (p *planner) letGo(ref kube.Ref, pass *pruning) (over bool, _ error) {
 			return true, nil
 		}
 	}
-	err = p.deleteSafely(live)
+	err = p.pruneNow(live)
 	if isCustom(ref) && isLasting(err) && p.isRemoval() { // it is tried again, and will need its operator then
 		pass.leaving = append(pass.leaving, ref)
 	} else if isCustom(ref) {
@@ -117,15 +117,9 @@ func (p *planner) whyStays(live kube.Object, pass *pruning) (string, error) {
 	return "", err
 }
 
-// deleteSafely deletes an object once its claims are safe. Only a purge lets a StatefulSet's own policy delete them.
-func (p *planner) deleteSafely(live kube.Object) error {
-	err := sum(p.listClaims(live), p.keepOwnedClaims(live))
-	if err == nil && p.Purge {
-		err = p.pinKeptClaims(live)
-	} else if err == nil {
-		err = p.detachClaims(live)
-	}
-	if err != nil {
+// pruneNow deletes an object that has no reason left to stay.
+func (p *planner) pruneNow(live kube.Object) error {
+	if err := p.destroy(live, fmt.Sprint("pruned ", live.Ref())); err != nil {
 		return err
 	}
 	if !p.isRemoval() { // the version may yet fail, and want it back
@@ -133,7 +127,6 @@ func (p *planner) deleteSafely(live kube.Object) error {
 	} else if len(p.inv.Filled[live.Ref().String()]) > 0 {
 		p.inv.LostWork = true
 	}
-	p.do(fmt.Sprint("pruned ", live.Ref()), deletion(live))
 	return errDeleting
 }
 

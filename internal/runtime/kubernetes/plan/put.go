@@ -235,23 +235,6 @@ func (p *planner) replace(manifest, live kube.Object, refusal error) error {
 	return errLeaving
 }
 
-// discard deletes an object to make room, and leaves every claim. It is never nil: the next plan sees the object gone.
-func (p *planner) discard(live kube.Object, why string) error {
-	if err := sum(p.awaitHook(live), p.keepOwnedClaims(live), p.detachClaims(live)); err != nil {
-		return err
-	}
-	p.do(fmt.Sprintf("deleted %v, %s", live.Ref(), why), deletion(live))
-	return errLeaving
-}
-
-// deletion fails for a Job or a Pod that has changed since it was read, which may have begun its work.
-func deletion(live kube.Object) kube.Write {
-	if runsOnce(live.Ref()) {
-		return kube.DeleteUnchanged(live)
-	}
-	return kube.Delete(live)
-}
-
 // podsFit reports whether a StatefulSet can take over the running pods of another.
 func podsFit(set, old kube.Object) bool {
 	sameName := func(x, y kube.Object) bool { return x.Ref().Name == y.Ref().Name }

@@ -81,16 +81,16 @@ func (p *planner) place() (r release) {
 }
 
 // placed gives an object its namespace and the app's label. It shares the rest with the original.
-func (p *planner) placed(object kube.Object, namespaced bool) kube.Object {
+func (d Desired) placed(object kube.Object, namespaced bool) kube.Object {
 	object, metadata := maps.Clone(object), maps.Clone(object.Map("metadata"))
 	object["metadata"] = map[string]any(metadata)
-	metadata["namespace"] = cmp.Or(object.Ref().Namespace, p.Namespace)
+	metadata["namespace"] = cmp.Or(object.Ref().Namespace, d.Namespace)
 	if !namespaced {
 		delete(metadata, "namespace")
 	}
 	if object.Ref().Type() != "Namespace" {
 		metadata["labels"] = map[string]any(maps.Clone(metadata.Map("labels")))
-		metadata.Set(p.App, "labels", OwnerLabel)
+		metadata.Set(d.App, "labels", OwnerLabel)
 	}
 	return object
 }

@@ -106,7 +106,7 @@ func (p *planner) takeDown() error {
 	}
 	if err == nil {
 		// The app's own webhooks go first, unless a hook that may fail is yet to find the app whole.
-		if (v.Change.Back || v.Change.isDone(preDelete) || len(p.hooksOf(preDelete)) == 0) && p.undoAdmission() {
+		if (v.Change.Back || v.Change.isDone(preDelete) || len(p.want.hooksOf(preDelete)) == 0) && p.undoAdmission() {
 			return errAdmission
 		}
 		err = p.finishHooks()
@@ -170,7 +170,7 @@ func (v *inventory) beginRemoval(d Desired) {
 func (p *planner) dismantle() error {
 	v := p.inv
 	prune := func(due func(kube.Ref, kube.Object) bool) error {
-		return p.prune(&pruning{due: func(ref kube.Ref, live kube.Object) bool { return (p.Purge || !kube.IsData(live)) && due(ref, live) }})
+		return p.prune(&pruning{due: func(ref kube.Ref, live kube.Object) bool { return (p.Purge || !isData(live)) && due(ref, live) }})
 	}
 	v.Good, v.Ran, v.Scales, v.Taken = nil, nil, map[string]int64{}, map[string]int64{}
 	clear(v.Before)

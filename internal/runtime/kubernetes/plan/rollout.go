@@ -107,6 +107,7 @@ func (p *planner) converge() error {
 	stage(func() error { return each(p.want.hooks, p.restoreHook) })
 	for _, hook := range p.want.hooks {
 		p.redirectStanding(hook)
+		p.aside(func() error { return makeUpFor(p, hook) })
 	}
 	if verdict != nil && !p.out.Persists {
 		return verdict
@@ -165,7 +166,7 @@ func (p *planner) conclude(unready error) error {
 func (p *planner) pruningFor(verdict error) *pruning {
 	blocked := verdict != nil && p.LastGood && !p.inv.Change.Ready
 	if verdict == nil || blocked && p.waited("the revert") > p.patience() {
-		return &pruning{onTrial: !p.LastGood, due: func(_ kube.Ref, live kube.Object) bool { return !kube.IsData(live) }}
+		return &pruning{onTrial: !p.LastGood, due: func(_ kube.Ref, live kube.Object) bool { return !isData(live) }}
 	}
 	var needed []string
 	for _, object := range p.want.objects {

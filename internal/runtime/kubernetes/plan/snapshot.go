@@ -96,6 +96,7 @@ func (r *reader) try(write kube.Write, purpose string) (kube.Object, error) {
 }
 
 var (
-	podKind   = kube.Ref{APIVersion: "v1", Kind: "Pod"}
-	claimKind = kube.Ref{APIVersion: "v1", Kind: kube.Claim}
+	podKind      = kube.Ref{APIVersion: "v1", Kind: "Pod"}
+	claimKind    = kube.Ref{APIVersion: "v1", Kind: kube.Claim}
+	snapshotKind = kube.Ref{APIVersion: "snapshot.storage.k8s.io/v1", Kind: "VolumeSnapshot"}
 )

@@ -42,7 +42,7 @@ func (p *planner) dropUnstarted() {
 		}
 		live, _ := p.own(ref) // the next plan tries again
 		if isUnstarted(live) && !strings.HasPrefix(live.Annotation(runAnnotation), p.inv.Change.Run+" ") {
-			p.tidy("deleted "+ref.String()+", a hook that is given up", deletion(live))
+			p.aside(func() error { return p.discard(live, "a hook that is given up") })
 		}
 	}
 }

@@ -34,11 +34,13 @@ func (p *planner) vetObject(object kube.Object) error {
 		return nil
 	case err != nil:
 		return err
+	case p.inv.willRun(object) && p.want.isMadeAnew(object, live, p.inv) && vetRemaking(p, object, live) != nil:
+		return vetRemaking(p, object, live)
 	case isRedefined && (live == nil || isHook(object)):
 		return nil
-	case isHook(object) && !p.willRun(object) && !runsAround(object, "delete") && !runsAround(object, rollback):
+	case isHook(object) && !p.inv.willRun(object) && !runsAround(object, "delete") && !runsAround(object, rollback):
 		return nil
-	case isHook(object) && (live != nil || !p.willRun(object)):
+	case isHook(object) && (live != nil || !p.inv.willRun(object)):
 		return p.vetAlone(object, live)
 	case runsOnce(ref) && live != nil: // its change begins with a deletion, which shows nothing
 		if err := p.vetAlone(object, live); err != nil {
@@ -57,7 +59,7 @@ func (p *planner) vetObject(object kube.Object) error {
 
 // vetAlone refuses a manifest that is wrong in itself, whatever has its name now.
 func (p *planner) vetAlone(manifest, live kube.Object) error {
-	if live != nil && runsOnce(live.Ref()) {
+	if live != nil && (runsOnce(live.Ref()) || isCustom(live.Ref())) {
 		if err := p.couldCreate(manifest); errors.Is(err, kube.ErrUnfit) {
 			return err
 		}
@@ -95,8 +97,8 @@ func (p *planner) vetSelectors() error {
 }
 
 // hasAdopted reports whether an app already runs so. If a release keeps both objects, that changes nothing.
-func (p *planner) hasAdopted(workload, object kube.Object) bool {
-	above, _ := p.get(workload.Ref())
-	below, _ := p.get(object.Ref())
+func (r *reader) hasAdopted(workload, object kube.Object) bool {
+	above, _ := r.get(workload.Ref())
+	below, _ := r.get(object.Ref())
 	return above != nil && kube.Owns(above, below)
 }

@@ -1,0 +1,107 @@
+package plan
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"lodestar/internal/runtime/kube"
+)
+
+// customWork is what can be seen of the work that an operator does for a custom hook.
+type customWork struct {
+	progress kube.Progress
+	// owned is a workload under the hook that is not over, or is zero.
+	owned kube.Ref
+	// serves is set if the hook may be a part of the app, and such a workload is not meant to end.
+	serves bool
+}
+
+// workOf goes by the workloads under a hook and, unless it may be a database, by its status.
+func (r *reader) workOf(hook kube.Object) (work customWork, _ error) {
+	workloads, err := r.workloadsUnder(hook)
+	for _, workload := range workloads {
+		if !kube.IsOver(workload) {
+			work.owned, work.serves = workload.Ref(), work.serves || !kube.Ends(workload) && !isOneOff(hook)
+		} else if work.progress != kube.Succeeded { // a failure may have been tried again
+			work.progress = kube.ProgressOf(workload)
+		}
+	}
+	switch said := kube.ProgressOf(hook); {
+	case work.serves:
+		work.progress = kube.Unreported
+	case work.owned != kube.Ref{}:
+		work.progress = kube.Working
+	case said.IsOver() || said == kube.Working && isOneOff(hook):
+		work.progress = said
+	}
+	return work, err
+}
+
+// workloadsUnder lists those that a custom object owns, by itself or through other custom objects.
+func (r *reader) workloadsUnder(above kube.Object) (found []kube.Object, failure error) {
+	for _, kind := range workloadKinds {
+		workloads, err := r.list(kind, above.Ref().Namespace, "")
+		if !errors.Is(err, kube.ErrForbidden) {
+			failure = cmp.Or(failure, err)
+		}
+		found = append(found, those(workloads, func(workload kube.Object) bool {
+			return !workload.Deleting() && r.isUnder(workload, above, mostOwners)
+		})...)
+	}
+	return found, failure
+}
+
+// isUnder takes an owner that cannot be read for the same operator's, if its kind is of the same group and the work will end.
+func (r *reader) isUnder(object, above kube.Object, depth int) bool {
+	return kube.Owns(above, object) || depth > 0 && slices.ContainsFunc(ownersOf(object), func(between ownerRef) bool {
+		if !isCustom(between.Ref) {
+			return false
+		}
+		live, err := r.get(between.Ref)
+		if err != nil {
+			return groupOf(between.Ref) == groupOf(above.Ref()) && kube.Ends(object) && !kube.IsOver(object)
+		}
+		return live.UID() == between.uid && r.isUnder(live, above, depth-1)
+	})
+}
+
+// isUnawaited reports whether other hooks may start while a custom one is at work.
+func isUnawaited(live kube.Object) bool {
+	return live.Annotation(waitAnnotation) == "false" || live.Kept() && !isOneOff(live)
+}
+
+// noticeWait is how long an operator has to begin on a rollout's hook, before the next may start beside it.
+const noticeWait = 5 * time.Second
+
+// followCustomHook is kube.ErrNotYet until a hook that was just made shows work, or has had the time to. From then on awaitHook
+// sees it. As with Helm, a rollout does not wait for its last hook to end. A removal does, since it is about to delete what that works on.
+func followCustomHook(p *planner, live kube.Object, event string) error {
+	p.inv.Cleared = slices.DeleteFunc(p.inv.Cleared, live.Ref().Same)
+	if isUnawaited(live) || !isOneOff(live) && !p.isRemoval() {
+		return nil
+	}
+	work, err := p.workOf(live)
+	switch {
+	case err != nil:
+		return err
+	case !p.isRemoval():
+		if work.progress == kube.Unreported && p.waited("the work of", live.UID()) < min(noticeWait, p.grace()) {
+			return errUnnoticed
+		}
+	case work.progress == kube.Failed:
+		return cmp.Or(p.retryHook(live, event), errors.New("it failed"))
+	case work.progress == kube.Working:
+		return notYet("it has not completed")
+	case work.progress == kube.Unreported:
+		// A purge cannot be undone, so it does not take silence for success where the kind has a status to give.
+		mayReport, _ := kube.Reports(p.askOfKind(Define, live.Ref()).Object, live.Ref().APIVersion)
+		if p.Purge && mayReport && len(live.Map("status")) == 0 || p.waited("the work of", live.UID()) < p.grace() {
+			return errUnnoticed
+		}
+	}
+	return nil
+}
+
+var errUnnoticed = kube.NotYet(errors.New("its operator has yet to begin on it"))
