@@ -83,7 +83,7 @@ func (s *slot) permitHook(controller int, permit order.Permit) {
 		return
 	}
 	started := s.describe(h.Generation, &h.Version, permit.Env)
-	started.Hook, started.Former = true, permit.Earlier
+	started.Hook, started.Rollback, started.Former = true, h.Rollback, permit.Earlier
 	started.Env["LODESTAR_PREVIOUS_RELEASE"] = ""
 	if !h.Previous.IsZero() {
 		started.Env["LODESTAR_PREVIOUS_RELEASE"] = h.Previous.String()

@@ -102,7 +102,8 @@ func (l *launcher) Plan(launch process.Launch) (process.Plan, error) {
 	config := image.config
 	var runAs user
 	var volumes []imageVolume
-	if err := l.view(image, func(root string) (err error) {
+	view := func(look func(root string) error) error { return l.view(image, look) }
+	if err := view(func(root string) (err error) {
 		if volumes, err = l.imageVolumes(launch, config, root); err != nil {
 			return err
 		}
@@ -131,7 +132,7 @@ func (l *launcher) Plan(launch process.Launch) (process.Plan, error) {
 			// Any user of the container may read its files, and no other can reach them.
 			return errors.Join(l.writeBundle(launch.ID, description), l.hosts.begin(launch), l.noteInUse(launch), launch.WriteConfig(environment(launch, config, runAs), 0o444, -1, -1))
 		})
-		if err := errors.Join(err, l.seedVolumes(launch, image, volumes, runAs), l.tendStubs(launch, volumes)); err != nil {
+		if err := errors.Join(err, l.seedVolumes(launch, config, view, volumes, runAs), l.tendStubs(launch, volumes)); err != nil {
 			return err
 		}
 		l.noteMounted(launch, volumes)

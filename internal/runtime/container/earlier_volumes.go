@@ -14,6 +14,7 @@ import (
 	"strings"
 
 	"github.com/google/renameio/v2"
+	oci "github.com/opencontainers/image-spec/specs-go/v1"
 	"golang.org/x/sys/unix"
 
 	"lodestar/internal/cluster/agent"
@@ -80,6 +81,13 @@ func has(volumes []imageVolume, target string) bool {
 // note is a link beside a volume, which names the generation that made it, or says that this has failed.
 func (v imageVolume) note() string { return v.beside("%made-") }
 
+const failed = "failed"
+
+func (v imageVolume) hasFailed() bool {
+	note, _ := os.Readlink(v.note()) // most have none
+	return note == failed
+}
+
 func (v imageVolume) beside(prefix string) string {
 	return filepath.Join(filepath.Dir(v.dir), prefix+url.PathEscape(v.target[1:]))
 }
@@ -91,11 +99,11 @@ func (v imageVolume) noteMaker(generation uint64) {
 // withoutFailed leaves out the kept volumes that only a failed image has declared, since what that left there could stop the good one.
 // One within another stays if the app has written to it. An image that declares one again gets it back, unless the app has since put files at that path.
 func withoutFailed(start agent.Instance, declared, kept []imageVolume) []imageVolume {
-	const failed = "failed"
+	sound := slices.DeleteFunc(slices.Clone(kept), imageVolume.hasFailed)
 	return slices.DeleteFunc(slices.Clone(kept), func(volume imageVolume) bool {
 		switch note, _ := os.Readlink(volume.note()); {
 		case has(declared, volume.target):
-			if outer, inner := around(kept, volume.target); note == failed && volume.inner == "" && inner != "" && hasFiles(outer.dir, inner) {
+			if outer, inner := around(sound, volume.target); note == failed && volume.inner == "" && inner != "" && hasFiles(outer.dir, inner) {
 				return true
 			} else if note == failed {
 				volume.noteMaker(start.Generation)
@@ -113,6 +121,26 @@ func withoutFailed(start agent.Instance, declared, kept []imageVolume) []imageVo
 		}
 		return false
 	})
+}
+
+// setAsideFailed comes before an image is given back the volumes that a failed one made. What that left at the path of
+// another volume would hide the app's files, now or later. So such a volume gets a name that none has, and begins afresh.
+func (l *launcher) setAsideFailed(launch process.Launch, config oci.ImageConfig) error {
+	kept := l.keptVolumes(launch)
+	for _, outer := range kept {
+		hides := func(later imageVolume) bool {
+			name, within := strings.CutPrefix(later.target, outer.target+"/")
+			isMounted := !later.hasFailed() || declares(config, later.target)
+			return within && isMounted && (hasFiles(outer.dir, name) || passesLink(outer.dir, name))
+		}
+		if !outer.hasFailed() || !declares(config, outer.target) || !slices.ContainsFunc(kept, hides) {
+			continue
+		}
+		if err := cmp.Or(os.Rename(outer.dir, outer.beside("%left-"+launch.ID+"-")), l.sync(filepath.Dir(outer.dir))); err != nil {
+			return fmt.Errorf("what a failed image left in the volume %s would hide the app's files: %w", outer.target, err)
+		}
+	}
+	return nil
 }
 
 // withEarlier adds to an image's volumes the kept ones that would hide no file. A volume that is yet to be made, within a kept one,

@@ -12,7 +12,6 @@ import (
 
 	"lodestar/internal/cluster/agent"
 	it "lodestar/internal/content/image/imagetest"
-	"lodestar/internal/platform/knownbug"
 	"lodestar/internal/protocol/spec"
 )
 
@@ -140,13 +139,6 @@ func (r *rig) shows(image string, start agent.Instance, script string) error {
 	return nil
 }
 
-func TestKnownBugAHookFindsNoEmptyFileWhereAnEntryWasDropped(t *testing.T) {
-	r := newRig(t)
-	image := r.withVolume("/data")
-	r.prints(image, spec.App{Stateful: true, Files: map[string]spec.File{"/data/conf": {Text: "a"}}}, "", "")
-	knownbug.Shows(t, func() error { return r.shows(image, agent.Instance{Hook: true}, "test -e /data/conf && exit 7") })
-}
-
 func TestARevertKeepsWhatWasWrittenInASeededInnerVolume(t *testing.T) {
 	r, app := newRig(t), spec.App{Stateful: true}
 	good, next := r.withVolume("/data"), r.withVolume("/data/uploads", "data/uploads/README", "data/uploads/index", "data/uploads/plugins/broken")
@@ -204,5 +196,24 @@ func TestTheThirdReleaseCannotStartEmptyOnAVolumeThatHasMoved(t *testing.T) {
 			r.prints(moved, app, "touch "+to+"/new", "")
 			must(os.Stat(filepath.Join(named, "new")))
 		})
+	}
+}
+
+func TestAHookFindsNoEmptyFileWhereAnEntryWasDropped(t *testing.T) {
+	r := newRig(t)
+	image, app := r.withVolume("/data"), spec.App{Stateful: true, Files: map[string]spec.File{"/data/in/conf": {Text: "a"}}}
+	hook := func(isRollback bool) string {
+		start := agent.Instance{App: "web", Hook: true, Rollback: isRollback, Spec: spec.App{Stateful: true}}
+		start.Spec.Hooks.BeforeRollout = []string{"sh", "-c", "touch /data/in/own && test ! -e /data/in/conf"}
+		return r.Exit(r.Start(start, image)).Problem
+	}
+	server := r.start(image, app, "trap exit TERM; sleep 600 & wait")
+	r.Healthy(server)
+	if refused, back := hook(false), hook(true); !strings.Contains(refused, "an empty file at /data/in/conf") || back != "exit status 1" {
+		t.Errorf("beside the instance, a hook ends with %q, and a rollback's with %q", refused, back)
+	}
+	r.Stop(server)
+	if problem := hook(false); problem != "" {
+		t.Errorf("with no instance, it ends with %q", problem)
 	}
 }

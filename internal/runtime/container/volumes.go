@@ -37,6 +37,11 @@ type imageVolume struct {
 // outside its data directory: it could put a link there to any of the machine's
 // files. Any other app has them in its writable layer, and is given those that the image lacks.
 func (l *launcher) imageVolumes(launch process.Launch, config oci.ImageConfig, root string) (volumes []imageVolume, _ error) {
+	if launch.Spec.Stateful {
+		if err := l.setAsideFailed(launch, config); err != nil {
+			return nil, err
+		}
+	}
 	for _, name := range slices.Sorted(maps.Keys(config.Volumes)) {
 		target := path.Join("/", name)
 		if !canKeep(launch, target) {
@@ -52,7 +57,11 @@ func (l *launcher) imageVolumes(launch process.Launch, config oci.ImageConfig, r
 	}
 	if launch.Spec.Stateful {
 		kept, parts := l.keptParts(launch)
-		all, err := withEarlier(volumes, withoutFailed(launch.Instance, volumes, kept), root, withoutFailed(launch.Instance, volumes, parts)...)
+		kept = withoutFailed(launch.Instance, volumes, kept)
+		parts = slices.DeleteFunc(parts, func(part imageVolume) bool { // a part of a failed volume is left out with it
+			return !slices.ContainsFunc(kept, func(whole imageVolume) bool { return whole.dir == part.dir })
+		})
+		all, err := withEarlier(volumes, kept, root, withoutFailed(launch.Instance, volumes, parts)...)
 		nameWrappers(all, volumes)
 		return all, err
 	}
@@ -89,7 +98,8 @@ func inImage(root, target string) (string, error) {
 }
 
 // seedVolumes gives each new volume what the image has there, as Docker does.
-func (l *launcher) seedVolumes(launch process.Launch, image unpacked, volumes []imageVolume, runAs user) error {
+// view shows the image's files.
+func (l *launcher) seedVolumes(launch process.Launch, config oci.ImageConfig, view func(func(root string) error) error, volumes []imageVolume, runAs user) error {
 	for _, volume := range volumes {
 		if err := l.tendMovedLink(volume); err != nil {
 			return err
@@ -104,11 +114,11 @@ func (l *launcher) seedVolumes(launch process.Launch, image unpacked, volumes []
 				_ = os.Remove(volume.note()) // that of a failed try
 			}
 		}
-		again := volume.isUnseeded() && declares(image.config, volume.target)
+		again := volume.isUnseeded() && declares(config, volume.target)
 		if _, err := os.Lstat(filepath.Join(volume.dir, volume.inner)); !errors.Is(err, fs.ErrNotExist) && !again {
 			continue
 		}
-		if err := l.view(image, func(root string) error { return l.seed(launch, root, volume, runAs, volumes...) }); err != nil {
+		if err := view(func(root string) error { return l.seed(launch, root, volume, runAs, volumes...) }); err != nil {
 			return fmt.Errorf("making the volume %s: %w", volume.target, err)
 		}
 		if volume.inner == "" {

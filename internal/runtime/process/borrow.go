@@ -14,8 +14,8 @@ import (
 
 // An instance that serves keeps its data, whatever starts beside it: a hook, or its successor in a surge. Either may fail.
 
-// takeData gives the app's data to the plan's user. A guest of another user gets it through views, or where
-// there can be none, by owning it until it ends. What a root container has is left to a root hook as that container arranged it.
+// takeData gives the app's data to the plan's user. A guest of another user gets it through views. Where there can
+// be none, it owns the data until it ends, if share allows that. What a root container has is left to a root hook as that container arranged it.
 func (in *instance) takeData(plan Plan) error {
 	data := in.data()
 	owner, absent := ownerOf(data.dir)
@@ -28,7 +28,10 @@ func (in *instance) takeData(plan Plan) error {
 	case plan.UID < 0:
 	case isPlain:
 		// A volume or a box that is new must be the owner's too, or a view would show it to the guest as another user's.
-		if err := cmp.Or(data.giveTo(owner.uid, owner.gid), in.provideOutbox()); err != nil || in.share(owner, plan) {
+		if err := cmp.Or(data.giveTo(owner.uid, owner.gid), in.provideOutbox()); err != nil {
+			return err
+		}
+		if shared, err := in.share(owner, plan); err != nil || shared {
 			return err
 		}
 	default:
@@ -50,17 +53,24 @@ func (in *instance) takeData(plan Plan) error {
 	return data.unmark()
 }
 
-// share reports whether a guest can use an owner's files as they are. Otherwise that owner is its Lender.
-func (in *instance) share(owner account, plan Plan) bool {
-	var err error
+var errTakesData = errors.New("its user differs from that of the instance that serves, which would lose its data meanwhile, " +
+	"since this machine cannot map users there, as on NFS or before Linux 5.12; change the user in a deploy with no hook and no maxSurge")
+
+// share reports whether a guest can use an owner's files as they are. Otherwise that owner is its Lender, unless
+// it serves. Going back is never refused, since the instance that serves may be the very trouble.
+func (in *instance) share(owner account, plan Plan) (shared bool, err error) {
 	if owner.uid != plan.UID {
 		in.views, err = openViews(in.data().dirs(), owner, account{plan.UID, plan.GID})
 	}
-	if err != nil {
-		in.runtime.Warn("an app's data is its hook's or successor's alone while that runs", err)
-		in.Lender = &[2]int{owner.uid, owner.gid}
+	switch {
+	case err == nil:
+		return true, nil
+	case in.joinsServer && !in.Instance.Rollback && !in.Instance.Reverts:
+		return false, errTakesData
 	}
-	return err == nil
+	in.runtime.Warn("an app's data is its hook's or successor's alone while that runs", err)
+	in.Lender = &[2]int{owner.uid, owner.gid}
+	return false, nil
 }
 
 // shareWithRoot is share for what a root container has had. Most such give their files to a user, and become that user. So that
@@ -78,7 +88,10 @@ func (in *instance) shareWithRoot(plan Plan) (shared bool, err error) {
 			err = cmp.Or(err, files.Give(dir, server.uid, -1, func(owner int) bool { return owner == 0 }))
 		}
 	}
-	return err == nil && in.share(server, plan), err
+	if err != nil {
+		return false, err
+	}
+	return in.share(server, plan)
 }
 
 // server is the guest, if that has one of the directories. Otherwise it is the owner of the first that is not root's, or else of the first such file in them.

@@ -38,6 +38,8 @@ type instance struct {
 	stop    context.CancelFunc
 	// killAt is set once an instance with no shim has been asked to stop.
 	killAt time.Time
+	// joinsServer is set if another instance of the app was running when this one was to start.
+	joinsServer bool
 	// views are open while a hook or a successor of another user is being started.
 	views views
 	// cores are those that it is bound to, if its spec limits them.
@@ -125,7 +127,9 @@ func (in *instance) start() error {
 	defer func() { in.views.close() }()
 	err = r.WithRoom(func() error { return in.provide(plan) })
 	unlock()
-	if err != nil {
+	if errors.Is(err, errTakesData) { // no later try would fare better
+		return err
+	} else if err != nil {
 		return Unfit(err)
 	}
 	r.Recall(launch.App, launch.Spec)

@@ -1,7 +1,6 @@
 package process
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"testing"
@@ -10,7 +9,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"lodestar/internal/platform/knownbug"
-	"lodestar/internal/platform/tooltest"
 	"lodestar/internal/protocol/spec"
 )
 
@@ -27,31 +25,6 @@ func TestLimitAnAppThatSharesItsUserCanChangeAnothersModes(t *testing.T) {
 		}
 		return nil
 	})
-}
-
-func TestKnownBugAHookTakesTheDataWhereUsersCannotBeMapped(t *testing.T) {
-	needRoot(t)
-	r := newRig(t)
-	if err := unix.Mount("plain", r.Path("data"), "ramfs", 0, "mode=711"); err != nil {
-		tooltest.Lacks(t, "the right to mount: "+err.Error())
-	}
-	defer func() { _ = unix.Unmount(r.Path("data"), unix.MNT_DETACH) }()
-	data := r.Path("data", "web")
-	must(0, provideData(data, 1000, 1001))
-	r.Start(hook("hook", `touch $LODESTAR_DATA/new && exec sleep 100`))
-	var made unix.Stat_t
-	r.loop.Await(func() bool { return unix.Stat(data+"/new", &made) == nil })
-	knownbug.Shows(t, func() error {
-		if made.Uid != 1000 {
-			return errors.New("the serving instance's user has lost the data")
-		}
-		return nil
-	})
-	r.Stop("hook")
-	r.awaitExit("hook")
-	if must(0, unix.Stat(data+"/new", &made)); made.Uid != 1000 {
-		t.Errorf("after the hook, its file is user %d's", made.Uid)
-	}
 }
 
 // Nothing knows such a run's timeout meanwhile, which is what onSilence: wait is for.

@@ -127,6 +127,7 @@ func (r *Runtime) Start(started agent.Instance) {
 		in.OwnUser = in.OwnUser && (other.OwnUser || other.Instance.App != started.App || !started.Hook)
 		// A container's image may name another user, which no controller can see.
 		isPredecessor := other.Instance.App == started.App && !other.Instance.Hook && other.stopped.Err() == nil
+		in.joinsServer = in.joinsServer || isPredecessor
 		if isPredecessor && !started.Hook && started.Spec.Runtime == spec.Container {
 			in.Beside = other.Instance.ID
 		}
