@@ -43,7 +43,8 @@ func (a App) IsLike(other App) bool {
 }
 
 // Onto gives the app's settings to an older release, which ran as old says. Whatever names that release's
-// files or depends on its code stays as it was: the command, the hooks, the restore, the health check, the metrics, the signal, the needs and the Files that it uses.
+// files or depends on its code stays as it was: the command, the hooks, the restore, the health check, the metrics, the signal, the needs, the Files that it uses,
+// and the paths of its volumes. CheckOnto says whether the result is sound.
 // It is false unless the app IsLike the old one.
 func (a App) Onto(old App) (App, bool) {
 	if !a.IsLike(old) {
@@ -62,7 +63,7 @@ func (a App) Onto(old App) (App, bool) {
 		a.Derived.FillsEnv = a.Derived.FillsEnv || old.Derived.FillsEnv
 	}
 	a.Command, a.Hooks, a.Health, a.Stop.Signal, a.Needs = old.Command, old.Hooks, old.Health, old.Stop.Signal, old.Needs
-	a.Args, a.WorkingDir = old.Args, old.WorkingDir
+	a.Args, a.WorkingDir, a.Volumes = old.Args, old.WorkingDir, volumesOnto(a, old)
 	a.Uses, a.Used, a.Stamp, a.Restore = old.Uses, old.Used, old.Stamp, old.Restore
 	a.Metrics, a.Rollout.FailIf, a.Derived.Foreign = old.Metrics, old.Rollout.FailIf, old.Derived.Foreign
 	a.Derived.HasClaims, a.Derived.Adapts = old.Derived.HasClaims, a.Derived.Adapts || old.Derived.Adapts
