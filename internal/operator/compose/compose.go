@@ -4,6 +4,7 @@
 package compose
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -55,6 +56,11 @@ type project struct {
 	// out is the absolute path of the app files' directory.
 	out     string
 	targets spec.FileTargets
+	// variables has each service's, with its env_files read. hidden has the values of all that look secret.
+	variables map[string]types.Mapping
+	hidden    []string
+	// places are what the services mount of the project's directories and volumes.
+	places []place
 }
 
 // Convert reads some Compose files, of which later ones add to the first, for app files that are to lie in a directory. It writes nothing.
@@ -70,6 +76,8 @@ func Convert(ctx context.Context, paths []string, dir string, targets spec.FileT
 	if p.out, err = filepath.Abs(dir); err != nil {
 		return stack, err
 	}
+	p.resolveVariables()
+	p.resolvePlaces()
 	for _, name := range slices.Sorted(maps.Keys(p.Services)) {
 		service := p.convert(name)
 		if service.Refusal == "" {
@@ -90,7 +98,8 @@ func Convert(ctx context.Context, paths []string, dir string, targets spec.FileT
 
 // load leaves relative paths as they are, since those are the project's and the others the machine's.
 func load(ctx context.Context, paths []string) (*types.Project, error) {
-	options, err := cli.NewProjectOptions(paths, cli.WithOsEnv, cli.WithEnvFiles(), cli.WithDotEnv, cli.WithDefaultProfiles(),
+	envFiles := strings.FieldsFunc(os.Getenv("COMPOSE_ENV_FILES"), func(r rune) bool { return r == ',' }) // Compose's command reads that itself
+	options, err := cli.NewProjectOptions(paths, cli.WithOsEnv, cli.WithEnvFiles(envFiles...), cli.WithDotEnv, cli.WithDefaultProfiles(),
 		cli.WithResolvedPaths(false), cli.WithoutEnvironmentResolution, cli.WithoutLabelsResolution)
 	if err != nil {
 		return nil, err
@@ -115,17 +124,34 @@ func (p *project) notes(paths []string) []string {
 	notes := []string{
 		"Containers share their machine's network. Every port that one listens on is open there, and no network keeps two apart.",
 		"An image that expects root runs as nobody, and owns root's files. One that must change its user needs user: root, and a privileged token.",
+		"An app has its service's name on the whole cluster. " + spec.ProjectVariable + " in its env keeps another project's app of that name from replacing it.",
 		"An image's own HEALTHCHECK is not run. Its VOLUME is kept only with stateful: true.",
 	}
 	if p.targets.IsZero() {
 		notes = append(notes, "The files name no clusters, which apply needs. Add spec.targets to each, or convert with --cluster or -l.")
 	}
-	extension := filepath.Ext(paths[0])
-	override := strings.TrimSuffix(paths[0], extension) + ".override" + extension
-	if _, err := os.Stat(override); err == nil && len(paths) == 1 {
-		notes = append(notes, fmt.Sprintf("%s was not read. Name it after the first file to have it.", override))
+	for _, name := range p.unread(paths) {
+		notes = append(notes, fmt.Sprintf("%s was not read. Name it after the first file to have it.", name))
 	}
 	return notes
+}
+
+// unread lists the files that Compose would add if it were given none.
+func (p *project) unread(paths []string) []string {
+	var others []string
+	if listed := p.Environment["COMPOSE_FILE"]; listed != "" {
+		others = strings.Split(listed, cmp.Or(p.Environment["COMPOSE_PATH_SEPARATOR"], string(os.PathListSeparator)))
+	} else if len(paths) == 1 {
+		own := strings.TrimSuffix(filepath.Base(paths[0]), filepath.Ext(paths[0])) + ".override"
+		others = slices.Concat(cli.DefaultOverrideFileNames, []string{own + ".yaml", own + ".yml"})
+	}
+	return slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(others))), func(name string) bool {
+		info, err := os.Stat(p.local(name))
+		return err != nil || slices.ContainsFunc(paths, func(path string) bool {
+			read, err := os.Stat(path)
+			return err == nil && os.SameFile(read, info)
+		})
+	})
 }
 
 // local is a path of the project's, as this computer finds it.

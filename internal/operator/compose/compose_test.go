@@ -2,8 +2,10 @@ package compose_test
 
 import (
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -77,15 +79,15 @@ volumes: {rows: {}}
 	apps := applied(stack, out)
 	db, web, migrate := apps["main-db"], apps["web"], apps["migrate"]
 	for want, got := range map[string][]any{
-		"docker://postgres:17 [-c max_connections=5] 5432 true [/var/lib/postgresql/data] ": {db.Spec.Artifact, db.Spec.Args, db.Spec.Port, db.Spec.Stateful, spec.OwnVolumes(db.Spec.App), db.Spec.Privilege()},
-		"map[DEBUG:no HOME:$(HOME)] map[POSTGRES_PASSWORD:open-sesame]":                     {db.Spec.Env, db.Secrets},
-		"[/bin/sh -c pg_isready -p $$(PORT)] 1m0s 536870912":                                {db.Spec.Health.Exec, db.Spec.Stop.Period(), int64(db.Spec.Resources.Memory)},
-		"true [./migrate up] map[main-db:0]":                                                {migrate.Spec.Job, migrate.Spec.Command, migrate.Spec.Needs},
-		"80 [{8080 80 }] map[migrate:0] [main-db web] /srv false":                           {web.Spec.Port, web.Spec.Publish, web.Spec.Needs, web.Spec.Discover, web.Spec.WorkingDir, web.Spec.Stateful},
-		"map[main_db:main-db plc:10.0.0.7 shop-db:main-db]":                                 {web.Spec.Hosts},
-		"map[MODE:1.10] map[SECRET_TOKEN:abc URL:postgres://shop:open-sesame@main_db]":      {web.Spec.Env, web.Secrets},
-		"map[/etc/conf.d/site.conf:{listen 80; } /run/secrets/token:{$(SECRET_TOKEN) }]":    {web.Spec.Files},
-		"web.tar {{[] map[kind:ship]} [map[ring:canary]]}":                                  {filepath.Base(web.Spec.Artifact), web.Spec.Targets},
+		"docker://postgres:17 [-c max_connections=5] 5432 true [/var/lib/postgresql/data] ":                      {db.Spec.Artifact, db.Spec.Args, db.Spec.Port, db.Spec.Stateful, spec.OwnVolumes(db.Spec.App), db.Spec.Privilege()},
+		"map[COMPOSE_PROJECT_NAME:shop DEBUG:no HOME:$(HOME)] map[POSTGRES_PASSWORD:open-sesame]":                {db.Spec.Env, db.Secrets},
+		"[/bin/sh -c pg_isready -p $$(PORT)] 1m0s 536870912":                                                     {db.Spec.Health.Exec, db.Spec.Stop.Period(), int64(db.Spec.Resources.Memory)},
+		"true [./migrate up] map[main-db:0]":                                                                     {migrate.Spec.Job, migrate.Spec.Command, migrate.Spec.Needs},
+		"80 [{8080 80 }] map[migrate:0] [main-db web] /srv false":                                                {web.Spec.Port, web.Spec.Publish, web.Spec.Needs, web.Spec.Discover, web.Spec.WorkingDir, web.Spec.Stateful},
+		"map[main_db:main-db plc:10.0.0.7 shop-db:main-db]":                                                      {web.Spec.Hosts},
+		"map[COMPOSE_PROJECT_NAME:shop MODE:1.10] map[SECRET_TOKEN:abc URL:postgres://shop:open-sesame@main_db]": {web.Spec.Env, web.Secrets},
+		"map[/etc/conf.d/site.conf:{listen 80; } /run/secrets/token:{$(SECRET_TOKEN) }]":                         {web.Spec.Files},
+		"web.tar {{[] map[kind:ship]} [map[ring:canary]]}":                                                       {filepath.Base(web.Spec.Artifact), web.Spec.Targets},
 	} {
 		if got := strings.TrimSuffix(fmt.Sprintln(got...), "\n"); got != want {
 			t.Errorf("got  %s\nwant %s", got, want)
@@ -130,13 +132,24 @@ func TestWhatIsNotKeptIsListed(t *testing.T) {
 		"volumes: [./absent.conf:/a.conf]":                                           "apply needs it",
 		"volumes: [./large:/a]":                                                      "large is more than the 32 KiB",
 		"volumes: [/var/run/docker.sock:/var/run/docker.sock]":                       "Docker's socket",
+		"build: ., volumes: [./large:/a]":                                            "mount a named volume there",
+		"build: ., volumes: ['./large:/a:ro']":                                       "large is not mounted",
+		"build: large, volumes: [./large:/a]":                                        "lasts for one start",
+		"build: data, volumes: ['./data:/a']":                                        "mount a named volume there",
+		"command: seed":                                                              "restarted whenever it ends",
+		"environment: {PORT: 80}":                                                    "b takes port 80 too",
+		"ports: ['9229:9229', '3000:3000']":                                          "PORT is 9229",
+		"depends_on: [b]":                                                            "waits until that is healthy",
+		"restart: always":                                                            "found only once that is healthy",
+		"volumes: ['shared:/a:ro']":                                                  "hides the image's files",
+		"user: me":                                                                   "compose.override.yml was not read",
 		"privileged: true":                                                           "privileged: no container",
 		"network_mode: service:b":                                                    "confine its traffic",
 		"env_file: absent.env":                                                       "absent.env",
 		"profiles: [debug]":                                                          "only in the profile debug",
 	} {
-		stack, _ := project(t, map[string]string{"large/file": strings.Repeat("x", spec.MaxAppSize), "compose.yaml": `
-services: {a: {image: a, ` + keys + `}, b: {image: b, expose: [80], volumes: [shared:/b]}}
+		stack, _ := project(t, map[string]string{"large/file": strings.Repeat("x", spec.MaxAppSize), "data/shop.db": "\x00\xff", "compose.override.yml": "", "compose.yaml": `
+services: {a: {image: a, ` + keys + `}, b: {image: b, expose: [80], healthcheck: {test: ask}, volumes: [shared:/b]}}
 networks: {inside: {internal: true}}
 volumes: {shared: {}, nas: {driver_opts: {type: nfs}}}`})
 		if said := fmt.Sprint(stack.Services[1].Refusal, stack.Services[0].Refusal, stack.Services[0].Notes, stack.Notes); !strings.Contains(said, want) {
@@ -184,5 +197,22 @@ func TestAClustersNameIsFilledInOrRefused(t *testing.T) {
 		if stack, _ := convert(keys); !strings.Contains(stack.Services[0].Refusal, "cluster") {
 			t.Errorf("%s: %+v", keys, stack.Services[0])
 		}
+	}
+}
+
+func TestNoServiceHasAnothersSecretInTheClear(t *testing.T) {
+	t.Setenv("COMPOSE_ENV_FILES", filepath.Join(t.TempDir(), "live.env"))
+	must(0, os.WriteFile(os.Getenv("COMPOSE_ENV_FILES"), []byte("MODE=live\n"), 0o600))
+	apps := applied(project(t, map[string]string{".env": "MODE=trial\n", "db.env": "DB_PASSWORD=open-sesame\n", "conf/.DS_Store": "\x00\xff", "compose.yaml": `
+services:
+  db: {image: db, env_file: db.env, environment: {RANDOM_ROOT_PASSWORD: 1, ALLOW_EMPTY_PASSWORD: "yes", TOKEN_TTL: 3600}}
+  web:
+    image: web
+    volumes: ["./conf:/conf:ro"]
+    environment: {LOGIN: app/open-sesame, DSN: "Host=db;Password=x1", TS_AUTHKEY: abcd, CONSOLE_PW: efgh, MODE: "${MODE}"}
+`}))
+	got := fmt.Sprint(apps["db"].Secrets, slices.Sorted(maps.Keys(apps["web"].Secrets)), apps["web"].Spec.Env["MODE"])
+	if want := "map[DB_PASSWORD:open-sesame] [CONSOLE_PW DSN LOGIN TS_AUTHKEY]live"; got != want {
+		t.Errorf("got %s, want %s", got, want)
 	}
 }

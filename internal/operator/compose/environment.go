@@ -17,9 +17,10 @@ import (
 )
 
 var (
-	secretName    = regexp.MustCompile(`(?i)PASSW|PASSPHRASE|SECRET|TOKEN|CREDENTIAL|APIKEY|(^|_)(PASS|KEY|SALT)($|_)|_PWD$`)
-	aboutSecret   = regexp.MustCompile(`(?i)_(FILE|PATH|DIR)$`)
-	urlPassword   = regexp.MustCompile(`://[^/@\s]*:[^/@\s]+@`)
+	secretName    = regexp.MustCompile(`(?i)PASSW|PASSPHRASE|SECRET|TOKEN|CREDENTIAL|APIKEY|(^|_)(PASS|KEY|SALT|PW)($|_)|.PWD$|(KEY|PW|PASS)$`)
+	aboutSecret   = regexp.MustCompile(`(?i)_(FILE|PATH|DIR|TTL|TIMEOUT|LENGTH)$`)
+	switchValue   = regexp.MustCompile(`(?i)^(.{0,2}|\d{3}|true|false|yes|off|null|none)$`)
+	innerPassword = regexp.MustCompile(`(?i)://[^/@\s]*:[^/@\s]+@|\b(password|pwd)=[^\s;&$]`)
 	notInVariable = regexp.MustCompile(`\W`)
 	anyReference  = regexp.MustCompile(`\$\([A-Za-z_][\w.]*\)`)
 )
@@ -32,21 +33,31 @@ func escapeAll(command []string) (escaped []string) {
 	return escaped
 }
 
-func namesSecret(variable string) bool {
-	return secretName.MatchString(variable) && !aboutSecret.MatchString(variable)
+// looksSecret is false for a switch such as RANDOM_ROOT_PASSWORD=1. Logs hide a secret's value wherever it stands.
+func looksSecret(variable, value string) bool {
+	return secretName.MatchString(variable) && !aboutSecret.MatchString(variable) && !switchValue.MatchString(value)
 }
 
-// holdsSecret reports whether a text has the value of a variable that looks like a secret, the service's or the project's.
-func (c *conversion) holdsSecret(text string, env types.Mapping) bool {
-	const shortest = 6 // a shorter one may be there by chance
-	for _, variables := range []types.Mapping{env, c.Environment} {
+// resolveVariables reads every service's, since one's password may be a part of another's value.
+func (p *project) resolveVariables() {
+	const shortest = 6 // a shorter value may stand in a text by chance
+	p.variables = map[string]types.Mapping{}
+	for name := range p.Services {
+		service, _ := p.withEnvFiles(name) // its conversion reports a failure
+		p.variables[name] = service.Environment.ToMapping()
+	}
+	for _, variables := range slices.AppendSeq([]types.Mapping{p.Environment}, maps.Values(p.variables)) {
 		for name, value := range variables {
-			if len(value) >= shortest && strings.Contains(text, value) && namesSecret(name) {
-				return true
+			if len(value) >= shortest && looksSecret(name, value) {
+				p.hidden = append(p.hidden, value)
 			}
 		}
 	}
-	return urlPassword.MatchString(text)
+}
+
+// holdsSecret reports whether a text has a password, or the value of any variable of the project's that looks like a secret.
+func (p *project) holdsSecret(text string) bool {
+	return innerPassword.MatchString(text) || slices.ContainsFunc(p.hidden, func(value string) bool { return strings.Contains(text, value) })
 }
 
 // environment makes secrets of the variables that look like them, since viewers can read env, and app files are committed.
@@ -66,7 +77,7 @@ func (c *conversion) environment() error {
 			}
 		case spec.CheckVariable(name) != nil:
 			c.note(key, "not kept: %v", spec.CheckVariable(name))
-		case value != "" && (namesSecret(name) || c.holdsSecret(value, env)):
+		case looksSecret(name, value) || c.holdsSecret(value):
 			if spec.NamesCluster(value) {
 				return fmt.Errorf("%s: it looks secret, and no cluster's name is filled in there; give each cluster's in a file under secrets", key)
 			}
@@ -82,7 +93,7 @@ func (c *conversion) environment() error {
 	if hidden != nil {
 		c.note("environment", "these look secret, and are kept in %s: %s", path.Join(secretsDir, c.file.Metadata.Name), strings.Join(hidden, ", "))
 	}
-	if c.holdsSecret(strings.Join(slices.Concat(c.app.Command, c.app.Args, c.app.Health.Exec), " "), env) {
+	if c.holdsSecret(strings.Join(slices.Concat(c.app.Command, c.app.Args, c.app.Health.Exec), " ")) {
 		c.note("command", "it or the health check has a secret's value, which viewers can read. Have a shell take it from a variable")
 	}
 	return nil
@@ -159,7 +170,7 @@ func (c *conversion) noteText(key, text string) {
 			c.note(key, "%s in it is filled in, if the app has such a variable. Write $$ for the text itself", found)
 		}
 	}
-	if strings.Contains(text, "PRIVATE KEY-----") || c.holdsSecret(text, types.Mapping(c.file.Secrets)) {
+	if strings.Contains(text, "PRIVATE KEY-----") || c.holdsSecret(text) {
 		c.note(key, "it seems to hold a secret, which viewers can read. Put that under secrets, and $(NAME) in its place")
 	}
 }

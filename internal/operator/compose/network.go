@@ -28,9 +28,13 @@ func listensOn(service types.ServiceConfig) (ports []int) {
 	return ports
 }
 
-// takes adds those that it publishes.
-func takes(service types.ServiceConfig) []int {
+// takes adds its PORT, and those that it publishes.
+func (p *project) takes(name string) []int {
+	service := p.Services[name]
 	ports := listensOn(service)
+	if port, err := strconv.Atoi(p.variables[name]["PORT"]); err == nil {
+		ports = append(ports, port)
+	}
 	for _, port := range service.Ports {
 		if published, err := strconv.Atoi(port.Published); err == nil && port.Protocol == "tcp" {
 			ports = append(ports, published)
@@ -43,9 +47,12 @@ func (c *conversion) ports() error {
 	if c.isJob(c.result.Name) { // it has none, so they are listed with the rest
 		return nil
 	}
-	own, taken := listensOn(c.rest), takes(c.rest)
+	own, taken := listensOn(c.rest), c.takes(c.result.Name)
 	c.rest.Expose = nil
 	if len(own) > 0 {
+		if c.app.Port == 0 && slices.ContainsFunc(own, func(port int) bool { return port != own[0] }) {
+			c.note("ports", "PORT is %d, the first that it names, whatever its image sets. If its program obeys that variable, check port", own[0])
+		}
 		c.app.Port = cmp.Or(c.app.Port, own[0])
 	} else if c.app.Port == 0 {
 		c.note("expose", "it names no port, so PORT is a free one. If its program obeys that variable, set port")
@@ -67,8 +74,8 @@ func (c *conversion) ports() error {
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(c.Services)) {
-		for _, port := range takes(c.Services[name]) {
-			if name != c.result.Name && slices.Contains(taken, port) {
+		for _, port := range c.takes(name) {
+			if name != c.result.Name && !c.isJob(name) && slices.Contains(taken, port) {
 				c.note("ports", "%s takes port %d too, so the two need a machine each. On one, have either listen elsewhere", name, port)
 			}
 		}
@@ -88,6 +95,9 @@ func (c *conversion) names() error {
 		if _, enabled := c.Services[name]; enabled {
 			c.app.Needs[appName(name)] = 0
 		}
+		if dependency.Condition == types.ServiceConditionStarted && hasHealthCheck(c.Services[name]) {
+			c.note("depends_on."+name, "it waits until that is healthy, and not only started. If that needs it first, move the name from needs to discover")
+		}
 		if dependency.Restart && len(c.rest.Links) == 0 {
 			c.note("depends_on", "it is not restarted with what it depends on")
 		}
@@ -104,6 +114,9 @@ func (c *conversion) names() error {
 		}
 		if _, needed := c.app.Needs[appName(name)]; meets && !needed {
 			c.app.Discover = append(c.app.Discover, appName(name))
+			if name != c.result.Name && hasHealthCheck(other) {
+				c.note("networks", "another service's name is found only once that is healthy. If it looks one up as it starts, put that under needs")
+			}
 		}
 		if meets {
 			alias(name, name)

@@ -77,18 +77,24 @@ func (c *conversion) checkPaths() error {
 	return nil
 }
 
-// begin gives the conversion a copy of its service, with its env_files read.
-func (c *conversion) begin() error {
-	service := c.Services[c.result.Name]
+// begin gives the conversion a copy of its service.
+func (c *conversion) begin() (err error) {
+	c.rest, err = c.withEnvFiles(c.result.Name)
+	return err
+}
+
+// withEnvFiles is a copy of a service, with those read.
+func (p *project) withEnvFiles(name string) (types.ServiceConfig, error) {
+	service := p.Services[name]
 	service.EnvFiles = slices.Clone(service.EnvFiles)
 	for i, file := range service.EnvFiles {
-		service.EnvFiles[i].Path = c.local(file.Path)
+		service.EnvFiles[i].Path = p.local(file.Path)
 	}
-	alone, err := types.Project{Services: types.Services{service.Name: service}, Environment: c.Environment}.WithServicesEnvironmentResolved(true)
-	if err == nil {
-		c.rest = alone.Services[service.Name]
+	alone, err := types.Project{Services: types.Services{name: service}, Environment: p.Environment}.WithServicesEnvironmentResolved(true)
+	if err != nil {
+		return service, err
 	}
-	return err
+	return alone.Services[name], nil
 }
 
 // refuse stops at what would leave the service unable to do its work, or unsafe.
@@ -163,11 +169,16 @@ func (c *conversion) command() error {
 		c.note("depends_on", "another service waits for it to end, so it is a job. It runs once for each change of its file")
 		return nil
 	}
-	if restart == types.RestartPolicyNo || strings.HasPrefix(restart, types.RestartPolicyOnFailure) {
+	if restart == "" || restart == types.RestartPolicyNo || strings.HasPrefix(restart, types.RestartPolicyOnFailure) {
 		c.note("restart", "an app is restarted whenever it ends. For one that runs once, write kind: Job")
 	}
 	c.health()
 	return nil
+}
+
+func hasHealthCheck(service types.ServiceConfig) bool {
+	check := service.HealthCheck
+	return check != nil && !check.Disable && len(check.Test) > 0 && check.Test[0] != "NONE"
 }
 
 func (c *conversion) health() {
@@ -239,6 +250,9 @@ func (c *conversion) rights() error {
 func (c *conversion) finish() (err error) {
 	if _, set := c.app.Env["HOME"]; c.app.Stateful && !set {
 		c.app.Env["HOME"] = "$(HOME)" // the image's, which Compose does not keep either
+	}
+	if _, isSecret := c.file.Secrets[spec.ProjectVariable]; !isSecret {
+		c.app.Env[spec.ProjectVariable] = cmp.Or(c.app.Env[spec.ProjectVariable], c.Name)
 	}
 	if err := cmp.Or(c.file.Validate(), c.file.Secrets.Validate(*c.app)); err != nil {
 		return fmt.Errorf("its app would be refused: %w", err)

@@ -20,6 +20,9 @@ type Publication struct {
 	Address string `cbor:"3,keyasint,omitempty" yaml:"address" json:"address,omitempty"`
 }
 
+// ProjectVariable, in an app's env, names the Compose project that it came from. Two projects' services may have one name, and must not replace each other.
+const ProjectVariable = "COMPOSE_PROJECT_NAME"
+
 // HostVolumes are those that are parts of the machine.
 func HostVolumes(a App) []Volume { return slices.DeleteFunc(slices.Clone(a.Volumes), Volume.isOwn) }
 

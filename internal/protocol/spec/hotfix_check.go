@@ -19,8 +19,7 @@ func volumesOnto(a, old App) []Volume {
 	volumes := slices.DeleteFunc(slices.Clone(old.Volumes), func(v Volume) bool { return !v.isOwn() })
 	for _, volume := range HostVolumes(a) {
 		moved := slices.IndexFunc(had, func(before Volume) bool { return before.Source() == volume.Source() })
-		stays := slices.ContainsFunc(had, func(before Volume) bool { return before.Source() == volume.Source() && before.Target() == volume.Target() })
-		if moved >= 0 && !stays {
+		if moved >= 0 && !slices.ContainsFunc(had, volume.isSameMount) {
 			volume.Path = had[moved].Path
 		}
 		covers := func(other Volume) bool {
@@ -37,6 +36,10 @@ func volumesOnto(a, old App) []Volume {
 		return a.Volumes
 	}
 	return volumes
+}
+
+func (v Volume) isSameMount(other Volume) bool {
+	return v.Source() == other.Source() && v.Target() == other.Target()
 }
 
 func sameVolumes(x, y []Volume) bool {
@@ -58,8 +61,8 @@ func CheckOnto(a, old App, secrets []string) error {
 		return err
 	}
 	for _, volume := range HostVolumes(old) {
-		if old.Runtime == Container && !volume.ReadOnly && !spliced.HasVolumeAt(volume.Target()) {
-			return fmt.Errorf("what it writes to %s would be lost, since the file drops that volume", volume.Target())
+		if old.Runtime == Container && !volume.ReadOnly && !slices.ContainsFunc(spliced.Volumes, volume.isSameMount) {
+			return fmt.Errorf("it keeps what it writes to %s in %s, which the file drops", volume.Target(), volume.Source())
 		}
 	}
 	for _, volume := range a.Volumes {

@@ -26,7 +26,6 @@ func TestAHotfixLeavesAnImageItsVolumes(t *testing.T) {
 		{"", "/new", ""},
 		{"/old", "", "/old"},
 		{"/disk:/old", "/disk:/new", "/disk:/old"},
-		{"/disk:/data", "/other:/data", "/other:/data"},
 		{"/data", "/disk:/data", "/data"},
 		{"/data/db", "/disk:/data /certs:/certs", "/data/db /certs:/certs"},
 		{"/disk:/old", "/other:/old /disk:/new", "/disk:/old"},
@@ -60,7 +59,9 @@ func TestASplicedSpecIsCheckedLikeAnyOther(t *testing.T) {
 		"something else is at /data": func(old, file *App) {
 			old.Volumes, file.Files = mounting("/data").Volumes, map[string]File{"/data": {Text: "a"}}
 		},
-		"writes to /data would be lost": func(old, _ *App) { old.Volumes = mounting("/disk:/data").Volumes },
+		"writes to /data in /disk": func(old, file *App) {
+			old.Volumes, file.Volumes = mounting("/disk:/data").Volumes, mounting("/other:/data").Volumes
+		},
 		"spec.env.DIR names /new": func(_, file *App) {
 			file.Volumes, file.Env = mounting("/new").Volumes, map[string]string{"DIR": "/new/db"}
 		},

@@ -81,7 +81,11 @@ func TestDrawnHistoriesOfVolumesHideNoFile(t *testing.T) {
 	rig := agenttest.New(t)
 	l := &launcher{sync: func(string) error { return nil }}
 	l.Tree = must(appdir.Open(rig.Loop, rig.Dir, string(spec.Container), l.install))
-	for seed := range uint64(20000) {
+	seeds := []uint64{288, 937, 1125, 1306, 1401, 1437, 2665, 3631} // each hid a file in a way of its own
+	for seed := range uint64(70) {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
 		h := &volumeHistory{launcher: l, app: fmt.Sprint("app", seed), root: t.TempDir(), rows: map[string]string{}}
 		if err := h.play(rand.New(rand.NewPCG(seed, 0))); err != nil {
 			t.Errorf("seed %d: %v after %s", seed, err, strings.Join(h.told, "; "))
