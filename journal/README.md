@@ -152,6 +152,7 @@ To learn the design, begin with [custody](custody-by-state.md), [scheduling](sch
 - [Containers as supervised processes](containers.md)
 - [Kubernetes as a runtime](kubernetes.md)
 - [Kubernetes converges on a plan](kubernetes-plan.md)
+- [When a custom hook is at work, and when it may be deleted](custom-hooks.md)
 - [Running charts with nobody there](charts.md)
 
 ## Keys and upgrades

@@ -109,7 +109,9 @@ func markAdapts(g *Ground, submit ledger.Submit, id digest.Sum, chart inspect.Ch
 	warnings := submit.Warnings
 	submit = g.derive(submit, clusters, func(cluster string, app *spec.App) {
 		secrets := submit.Submission.SecretNamesOn(cluster)
-		if submit.Submission.ReleaseFor(cluster) != id || !chart.Adapts(*app, secrets) {
+		// A hotfix puts the variables on whichever chart runs when it arrives. Adapting changes nothing in one that has no need of it.
+		meetsOtherCharts := submit.Submission.Hotfix != nil && len(app.Env)+len(secrets) > 0
+		if submit.Submission.ReleaseFor(cluster) != id || !meetsOtherCharts && !chart.Adapts(*app, secrets) {
 			return
 		}
 		app.Derived.Adapts = true

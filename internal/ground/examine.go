@@ -31,7 +31,7 @@ func examine(s *saving, next func(error)) {
 	// The ledger does not check these, since its log may hold deploys from before the rules.
 	submit.Refused = cmp.Or(
 		caller.CheckTargets(submission.App, clusters, submission.Targets.Clusters), unnamed, caller.CheckPrivilege(submission.App, submission.Spec, clusters), g.checkNeeds(caller, submission, peers),
-		g.checkStaged(submission), checkRead(submission, clusters, s.given.Earnest), g.ledger.CheckPurge(submission, clusters),
+		checkProject(g.ledger, submission, clusters), g.checkStaged(submission), checkRead(submission, clusters, s.given.Earnest), g.ledger.CheckPurge(submission, clusters),
 		g.ledger.CheckLevels(submission, clusters), g.ledger.CheckLimits(submission, clusters), g.ledger.CheckCalendars(caller, submission, clusters),
 		g.ledger.Allows(ledger.Command{Submit: &submit}), checkReleases(submission, clusters), g.checkAddresses(caller, submission, clusters, peers))
 	var err error

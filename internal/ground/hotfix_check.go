@@ -7,54 +7,72 @@ import (
 	"lodestar/internal/content/digest"
 	"lodestar/internal/ground/inspect"
 	"lodestar/internal/ground/ledger"
+	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/spec"
+	"lodestar/internal/protocol/wire"
 )
 
-// hotfixed is an older image with the settings that a hotfix would give it.
+// hotfixed is the release that a cluster runs, and the settings that a hotfix would put on it.
 type hotfixed struct {
-	release digest.Sum
-	app     spec.App
-	// unmounts is set if it inherits a HOME whose volume it drops.
-	unmounts bool
+	cluster       string
+	level         level.Level
+	release       digest.Sum
+	old, settings spec.App
+	secrets       []string
+	// ofCode is set if the fix brings a release, which is inspected by itself.
+	ofCode bool
 }
 
-// hotfixedImages lists those whose HOME a deploy's hotfix of settings may move, by another user or by dropping a volume.
-func (g *Ground) hotfixedImages(submit ledger.Submit) (images []hotfixed) {
-	submission, seen := submit.Submission, map[string]bool{}
-	if submission.Hotfix == nil || len(submission.Hotfix.AllReleases()) > 0 || !submission.Spec.Stateful || submission.Spec.Runtime != spec.Container {
+// hotfixedImages lists what a deploy's hotfix would be put on, for each target that runs anything.
+func (g *Ground) hotfixedImages(submit ledger.Submit) (all []hotfixed) {
+	submission := submit.Submission
+	if submission.Hotfix == nil {
 		return nil
 	}
 	clusters, _ := g.ledger.Targets(submission)
 	for _, cluster := range clusters {
-		settings, own := submit.Specs[cluster]
-		if !own {
-			settings = submission.Spec
+		fix := hotfixed{cluster: cluster, level: g.ledger.Fleet().Served(cluster), settings: submission.Spec, secrets: submission.SecretNamesOn(cluster)}
+		if own, has := submit.Specs[cluster]; has {
+			fix.settings = own
 		}
-		release, old := g.ledger.Running(cluster, submission.App)
-		app, fits := settings.Onto(old)
-		home, chosen := app.Env["HOME"]
-		if _, own := settings.Env["HOME"]; fits && chosen && !own && old.HasVolumeAt(home) && !app.HasVolumeAt(home) {
-			return []hotfixed{{release, app, true}}
-		}
-		same := app.User == old.User && fmt.Sprint(app.Volumes) == fmt.Sprint(old.Volumes)
-		if key := fmt.Sprint(release, app.User, app.Volumes); fits && !chosen && !same && !seen[key] && g.config.Depot.Has(release) {
-			images, seen[key] = append(images, hotfixed{release: release, app: app}), true
+		fix.ofCode = !submission.Hotfix.ReleaseFor(cluster).IsZero()
+		if fix.release, fix.old = g.ledger.Running(cluster, submission.App); !fix.release.IsZero() {
+			all = append(all, fix)
 		}
 	}
-	return images
+	return all
 }
 
-// checkHotfixedHomes refuses what a deploy of those settings and that image would be refused for. It is called off the loop.
-func (g *Ground) checkHotfixedHomes(images []hotfixed) *api.Error {
-	for _, image := range images {
-		if image.unmounts {
-			return api.Errorf(api.Invalid, "the hotfix, on release %s: that keeps its HOME on a volume which the file drops; keep the volume, or deploy with no hotfix", image.release.Short())
+// checkHotfixedHomes refuses what a deploy of those settings and that release would be refused for. It is called off the loop.
+func (g *Ground) checkHotfixedHomes(all []hotfixed) *api.Error {
+	checked, opened := map[digest.Sum]bool{}, map[string]bool{}
+	for _, fix := range all {
+		app, fits := fix.settings.Onto(fix.old)
+		key := digest.Of(wire.Encode([]any{fix.release, fix.level, fix.old, fix.settings, fix.secrets}))
+		if !fits || checked[key] {
+			continue
 		}
-		if manifest, chunks, err := g.config.Open(image.release); err == nil { // a release that cannot be read must not hold up a hotfix
-			if err := inspect.Home(image.app, manifest, chunks, g.config.Layers); err != nil {
-				return api.Errorf(api.Invalid, "the hotfix, on release %s: %v", image.release.Short(), err)
+		checked[key] = true
+		err := spec.CheckOnto(fix.settings, fix.old, fix.secrets)
+		if err == nil {
+			err = checkSplicesVolumes(fix)
+		}
+		if key := fmt.Sprint(fix.release, app.User, app.Volumes); err == nil && fix.mayMoveHome(app) && !opened[key] && g.config.Depot.Has(fix.release) {
+			opened[key] = true
+			if manifest, chunks, unread := g.config.Open(fix.release); unread == nil { // a release that cannot be read must not hold up a hotfix
+				err = inspect.Home(app, manifest, chunks, g.config.Layers)
 			}
+		}
+		if err != nil {
+			return api.Errorf(api.Invalid, "the hotfix, on release %s, which %s runs: %v; change the file, or deploy with no hotfix", fix.release.Short(), fix.cluster, err)
 		}
 	}
 	return nil
+}
+
+// mayMoveHome reports whether the spliced spec has another user or other volumes, by which the older image's HOME may not be kept.
+func (h hotfixed) mayMoveHome(app spec.App) bool {
+	_, chosen := app.Env["HOME"]
+	same := app.User == h.old.User && fmt.Sprint(app.Volumes) == fmt.Sprint(h.old.Volumes)
+	return app.Stateful && app.Runtime == spec.Container && !h.ofCode && !chosen && !same
 }

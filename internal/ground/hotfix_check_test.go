@@ -14,8 +14,10 @@ import (
 	it "lodestar/internal/content/image/imagetest"
 	"lodestar/internal/content/release"
 	"lodestar/internal/content/release/releasetest"
+	"lodestar/internal/ground/inspect"
 	"lodestar/internal/ground/ledger"
 	lt "lodestar/internal/ground/ledger/ledgertest"
+	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 )
@@ -69,5 +71,28 @@ func TestAHotfixMayNotDropTheVolumeOfTheHomeThatItKeeps(t *testing.T) {
 	g := &Ground{ledger: d.Ledger}
 	if g.checkHotfixedHomes(g.hotfixedImages(ledger.Submit{Submission: fix})) == nil {
 		t.Error("it is not refused")
+	}
+}
+
+func TestAHotfixThatMovesAVolumeIsRefusedWhereTheClusterWouldMoveItToo(t *testing.T) {
+	old := spec.App{Runtime: spec.Container, Stateful: true, Env: map[string]string{"HOME": "/"}, Volumes: []spec.Volume{{Path: "/old"}}}
+	next := old
+	next.Volumes = []spec.Volume{{Path: "/new"}}
+	for _, site := range []level.Level{level.Fourth, level.Fifth} {
+		if err := new(Ground).checkHotfixedHomes([]hotfixed{{level: site, old: old, settings: next}}); (err != nil) != (site == level.Fourth) {
+			t.Errorf("at level %v: %v", site, err)
+		}
+	}
+}
+
+func TestAHotfixsVariablesReplaceThoseOfWhicheverChartRuns(t *testing.T) {
+	deploy := lt.Deploy(2, "a")
+	deploy.Spec.Runtime, deploy.Spec.Env = spec.Kubernetes, map[string]string{"MODE": "shut"}
+	for _, fix := range []*api.Hotfix{nil, {}} {
+		deploy.Hotfix = fix
+		marked := markAdapts(&Ground{ledger: lt.New().Ledger}, ledger.Submit{Submission: deploy}, lt.Release(2), inspect.Chart{})
+		if adapts := marked.Submission.Spec.Derived.Adapts; adapts != (fix != nil) {
+			t.Errorf("with the hotfix %v, it adapts: %v", fix, adapts)
+		}
 	}
 }

@@ -1,7 +1,11 @@
 package ground
 
 import (
+	"fmt"
+
 	"lodestar/internal/content/patch/version"
+	"lodestar/internal/protocol/level"
+	"lodestar/internal/protocol/spec"
 )
 
 // patchFormat is the newest that a site is sure to read. A wiped node runs its installed package until
@@ -14,4 +18,12 @@ func patchFormat(reported version.Number, encrypted bool) version.Number {
 		return version.Second
 	}
 	return version.Fourth
+}
+
+// checkSplicesVolumes refuses a hotfix of settings that release 4.0 would run with the new file's volumes. A cluster splices that spec itself.
+func checkSplicesVolumes(fix hotfixed) error {
+	if fix.level < level.Fifth && !fix.ofCode && spec.MovesVolumes(fix.settings, fix.old) {
+		return fmt.Errorf("the file has other volumes, and below level %v the hotfix could not leave that release its own", level.Fifth)
+	}
+	return nil
 }

@@ -165,6 +165,8 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [No alert named the files that a restored ground had lost, if the site had had a power cut](lost-crates-go-untold-after-a-power-cut.md)
 
 ## Commands and the console
+- [A second Compose project's `db` replaced the first's, and got its data](two-projects-one-database.md)
+- [`convert` lost a database's volume, and joined or parted directories](convert-judges-each-mount-alone.md)
 - [`apply` ignored a `required` that was added to a file](apply-ignores-required.md)
 - [`apply` lost track of a file in a subdirectory, and passed over a link in silence](apply-one-file-or-a-link.md)
 - [The console deployed, or offered to deploy, other code than was chosen](console-deploys-the-wrong-code.md)
@@ -554,6 +556,9 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [An agent's restart gave a hook its whole timeout again](timeout-begins-again.md)
 
 ## Machines, processes and containers
+- [A hook took the serving container's data, or found an empty file](hook-disturbs-the-serving-container.md)
+- [A failed image's volume hid the app's data](failed-volume-hides-data.md)
+- [A hotfix started the old image on the new file's volumes](hotfix-takes-the-new-volumes.md)
 - [An agent's text that could not be sent](agent-text-that-cannot-be-sent.md)
 - [A container that failed at once could pass for a success](container-exit-is-lost.md)
 - [A container's exit synced the whole disk](container-exit-syncs-the-disk.md)
@@ -600,6 +605,10 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [Before Linux 6.2, an app could empty the node's files](landlock-lets-an-app-truncate.md)
 
 ## Kubernetes
+- [A hotfix was running, and the chart's old value still won](hotfix-leaves-the-charts-value.md)
+- [A rollback wrote an upgrade's custom hook, and other hooks were passed over](rollback-writes-custom-hooks.md)
+- [A handover, a revert or an upgrade of Lodestar lost a custom hook that the app needed](custom-hooks-that-must-last.md)
+- [Custom hooks were deleted at work, and with their claims](custom-hooks-deleted-with-their-work.md)
 - [An aggregated API that is down was taken for an outage](aggregated-api-is-an-outage.md)
 - [A Gateway API object was deleted after its operator](custom-kinds-under-k8s-io.md)
 - [A machine that was cut off undid a revert, or a purge, in Kubernetes](cut-off-machine-applies-again.md)

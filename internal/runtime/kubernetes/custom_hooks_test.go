@@ -205,3 +205,36 @@ func TestGoingBackRestoresOnlyTheCustomHooksThatTheAppNeeds(t *testing.T) {
 		}
 	}
 }
+
+// strict finds a Backup invalid if its spec says so.
+type strict struct{ server }
+
+func (s strict) Try(ctx context.Context, w kube.Write) (kube.Object, error) {
+	if w.Body.Text("spec", "v") == "invalid" {
+		return nil, kube.ErrUnfit
+	}
+	return s.server.Try(ctx, w)
+}
+
+func TestAnInvalidCustomHookIsRefusedBeforeAnythingRuns(t *testing.T) {
+	o := operated{newFake(), t}
+	o.deploys(1, customHook("post-install,post-upgrade", "", "one"))
+	upgrade := o.converger(step{name: "upgrade", generation: 2, manifests: []string{hook("migrate", "pre-upgrade", ""), customHook("post-install,post-upgrade", "", "invalid")}}.desired())
+	upgrade.server = strict{o.fake}
+	if verdict := upgrade.check(t.Context()); !isFinal(verdict) || verdict.Verdict == nil || o.ran != nil {
+		t.Errorf("got %v, after %v ran", verdict.Verdict, o.ran)
+	}
+}
+
+func TestAHooksConfigMapFollowsTheRegistry(t *testing.T) {
+	o, pinned := operated{newFake(), t}, "shop@sha256:"+strings.Repeat("a", 64)
+	chart := step{name: "first", generation: 1, manifests: []string{object("v1", "ConfigMap", "it, annotations: {helm.sh/hook: pre-install}", "data: {worker: 'registry:1/"+pinned+"'}")}}
+	for _, registry := range []string{"registry:1", "next:1"} {
+		desired := chart.desired()
+		desired.Holder, desired.Registry, desired.Images = registry, registry, map[string]bool{pinned: true}
+		err := o.rest(t, o.converger(desired))
+		if got := o.objects[kube.Ref{APIVersion: "v1", Kind: "ConfigMap", Namespace: "default", Name: "it"}].Text("data", "worker"); err != nil || got != registry+"/"+pinned {
+			t.Errorf("got %s, %v", got, err)
+		}
+	}
+}
