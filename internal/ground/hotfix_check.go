@@ -36,7 +36,8 @@ func (g *Ground) hotfixedImages(submit ledger.Submit) (all []hotfixed) {
 			fix.settings = own
 		}
 		fix.ofCode = !submission.Hotfix.ReleaseFor(cluster).IsZero()
-		if fix.release, fix.old = g.ledger.Running(cluster, submission.App); !fix.release.IsZero() {
+		fix.release, fix.old = g.ledger.Running(cluster, submission.App)
+		if !fix.release.IsZero() {
 			all = append(all, fix)
 		}
 	}
