@@ -93,6 +93,19 @@ func TestBreakingAFreezeTakesARequiredGenerationAlongButNotPastTheCrew(t *testin
 	equal(t, "the required generation", s.outcomes[2].State, message.Running)
 }
 
+func TestACancelledBreakOfAFreezeTakesNoRequiredGenerationAlong(t *testing.T) {
+	t.Parallel()
+	s, required, fix, cancellation := newSite(t, 1, 3), intent(2, "b"), intent(3, "c"), intent(4, "b")
+	s.install(intent(1, "a"))
+	required.Required, required.Calendar, fix.After, fix.BreaksFreeze = true, s.frozen(0, 100*time.Hour), 2, true
+	cancellation.Rollback, cancellation.Origin, cancellation.After = true, 2, 2
+	s.deploy(required)
+	s.deploy(cancellation)
+	s.deploy(fix)
+	s.Run(time.Hour)
+	s.expectWaiting(2, message.ForFreeze)
+}
+
 func TestAnAppComesBackFromALossDuringAFreeze(t *testing.T) {
 	t.Parallel()
 	s, good := smallSite(t, 1, 1), intent(1, "a")

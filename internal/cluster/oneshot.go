@@ -23,6 +23,7 @@ func (c *Controller) advance(a *tracked, r *app.Record, intent message.Intent) {
 	}
 	before, failing := *r, shownRuns(a).Failing
 	r.ReviewGood(a.Known.Worked, c.config.Unseal, now)
+	origin := app.WithTarget(r, intent).Origin
 	begin(c, a, r, intent)
 	if len(r.Replaced) > 0 && failing && app.Scheduled(r.Replaced[0].Version) { // the job before it is the better stopgap
 		r.Replaced[0].Settled = false
@@ -35,7 +36,7 @@ func (c *Controller) advance(a *tracked, r *app.Record, intent message.Intent) {
 		r.Fail(failure.Cause, failure.Note, now)
 	}
 	// A rollback of a generation that never began here has nothing to undo, so it runs no earlier job a second time.
-	if r.Phase != app.Hooking || !r.Version.Spec.Job || intent.Undoes <= before.Generation || intent.Origin > before.Generation {
+	if r.Phase != app.Hooking || !r.Version.Spec.Job || intent.Undoes <= before.Generation || origin > before.Generation {
 		return
 	}
 	switch {

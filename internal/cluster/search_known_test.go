@@ -6,14 +6,11 @@ import (
 	"testing"
 
 	"lodestar/internal/platform/knownbug"
+	"lodestar/internal/protocol/message"
 )
 
 // openRules are those that the bugs below break.
-var openRules = []string{
-	"after-loss-and-failure-group-apart", "after-loss-and-failure-rest", "after-loss-rest", "after-loss-start", "ground-deletes-files",
-	"ground-history", "ground-prunes-needed", "ground-reuses-undone", "group-apart", "hook-previous", "rest", "return-starts-nothing",
-	"return-to-undone", "return-too-far", "revert-to-undone", "same-end",
-}
+var openRules = []string{"after-loss-and-failure-group-apart", "group-apart"}
 
 // judgeHistory plays one that is written as "family: words".
 func judgeHistory(t *testing.T, history string) error {
@@ -30,15 +27,35 @@ func showKnown(t *testing.T, histories ...string) {
 	}
 }
 
-func TestKnownBugTheGroundGoesByTheKeepOfTheReleaseThatRuns(t *testing.T) {
+func TestHistoriesThatOnceWentBackWrongly(t *testing.T) {
 	t.Parallel()
-	showKnown(t, "deep: staged deploy deliver rollback")
+	for _, history := range []string{
+		"deep: staged deploy deliver rollback", "deep: deploy deliver rollback last-good", "deep: remove deliver rollback last-good",
+		"deep: staged remove deliver rollback", "deep: deploy deliver rollback remove probation", "deep: remove deploy deliver cancel probation",
+		"deep: probation contact last-good deploy cancel", "deep: remove paused last-good",
+		"wide: deploy deliver rollback broken", "wide: hotfix probation words", "wide: hotfix-probation words last-good",
+		"wide: staged hotfix words deliver rollback", "wide: probation contact staged staged cancel",
+		"slow: probation deliver deploy deploy rollback-hotfix words", "hooks: probation", "hooks: staged deploy deliver rollback",
+	} {
+		if err := judgeHistory(t, history); err != nil {
+			t.Error(err)
+		}
+	}
 }
 
-func TestKnownBugGoingBackRunsTheRightRelease(t *testing.T) {
+func TestKnownBugARollbackPassesNoDeployThatTheClusterSkipped(t *testing.T) {
 	t.Parallel()
-	showKnown(t, "deep: deploy deliver rollback last-good", "deep: deploy deliver remove last-good", "wide: deploy deliver rollback broken",
-		"wide: hotfix probation words", "hooks: probation")
+	showKnown(t, "deep: deploy deploy deliver last-good rollback")
+}
+
+func TestKnownBugAClusterReturnsToAGoodReleaseThatTwoOthersDisplaced(t *testing.T) {
+	t.Parallel()
+	j := join(t)
+	err := j.play(strings.Split("deploy staged, deploy staged hold, deliver, rollback, deploy, leader, deliver, rollback", ", "))
+	if err != nil && j.status().Cause != message.Untried {
+		t.Fatal(err)
+	}
+	knownbug.Shows(t, func() error { return err })
 }
 
 func TestKnownBugAGroupRevertsToOneCommit(t *testing.T) {

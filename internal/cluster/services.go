@@ -20,7 +20,10 @@ func (c *Controller) touchUsers(used *tracked) {
 		return slices.Contains(version.Spec.Uses, used.Name) || slices.Contains(version.Spec.Addressed(), used.Name)
 	}
 	for _, a := range c.sorted {
-		needs := slices.ContainsFunc(a.Record.Waiting, func(w message.Intent) bool { return len(w.Spec.Needs)+len(w.Spec.Uses) > 0 || !w.Ties.IsZero() })
+		needs := slices.ContainsFunc(a.Record.Waiting, func(w message.Intent) bool {
+			w = app.WithTarget(a.Record, w)
+			return len(w.Spec.Needs)+len(w.Spec.Uses) > 0 || !w.Ties.IsZero()
+		})
 		_, grouped := a.Record.Ties.Group[used.Name]
 		if needs || grouped || uses(a.Record.Version) || uses(a.Record.Good) || uses(app.Serving(a.Record)) {
 			c.touch(a)

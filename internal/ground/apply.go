@@ -129,7 +129,7 @@ func (g *Ground) compare(book *ledger.Ledger, caller api.Caller, deploy api.Subm
 		difference.Generation = max(difference.Generation, step.Generation)
 		sameSettings := sameSecrets && sameMeaning && step.Version == deploy.Version && (!deploy.Required || !skippable) &&
 			bytes.Equal(wire.Encode(wanted), wire.Encode(deploy.Spec.For(cluster, site.Labels)))
-		same := step.Origin != 0 && step.Settings == 0 && sameSettings && (sameRelease || sameCommit(checkouts{step.Release, release}))
+		same := step.Certain().Origin != 0 && step.Settings == 0 && sameSettings && (sameRelease || sameCommit(checkouts{step.Release, release}))
 		if !same && !sameRelease {
 			untried[cluster] = 0
 		} else if queued {

@@ -827,6 +827,12 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [The checker took a displaced release for the last good one](checker-takes-a-displaced-release-for-good.md)
 - [A new release broke the good one's model](releases-shared-inodes.md)
 - [An artifact that could not be what was meant ran as a success](artifact-is-not-what-was-meant.md)
+- [The ground deleted files by the `keep` of a deploy that was rolled back](ground-forgets-what-a-cluster-chose.md)
+- [A rollback whose hook failed started the old code anyway](chosen-rollback-starts-old-code.md)
+- [A later command brought back what was undone, or dropped what was not](later-command-brings-back-what-was-undone.md)
+- [After lost disks, another release or other settings came back](another-release-returns-after-lost-disks.md)
+- [A deployer could bring back a privileged release](chosen-return-needs-no-rights.md)
+- [A cancelled `--break-freeze` let a migration or a purge into the freeze](cancelled-deploy-breaks-a-freeze.md)
 - [A cancellation drops a `--to last-good` that has yet to begin](cancellation-drops-a-waiting-last-good.md)
 - [One fast clock lost every site's samples, and `events` left things out in silence](logbook-under-a-fast-clock-or-at-its-limits.md)
 - [`wait` never ended behind a proxy that buffers, and paging went round for ever](wait-behind-a-buffering-proxy.md)

@@ -22,14 +22,14 @@ func (r *Record) PassesCalendar(intent message.Intent, reached func(when int64) 
 			return false
 		}
 		follows := intent.Purge || intent.Required && r.After(later) >= intent.Generation
-		return follows && !later.Paused && reached(later.NotBefore)
+		return follows && !later.Paused && reached(later.NotBefore) && !r.TakenBack(later, reached)
 	})
 }
 
 // WorkOf is that of a waiting intent on so many machines.
 func (r *Record) WorkOf(intent message.Intent, machines int) message.Work {
 	intent, _ = r.resolve(intent)
-	if intent.LastGood && r.Good != nil {
+	if intent.LastGood && r.Good != nil { // a hotfix that does not fit yet
 		intent.Spec = r.Good.Spec
 	}
 	return message.WorkOf(intent.Spec, machines, r.Advances(intent) && !intent.Remove)

@@ -153,6 +153,9 @@ func (r *Record) Learn(value known.App, now int64) bool {
 	r.Phase, r.Homes, r.Recorded = phaseOf(value), value.Homes.Machines, true
 	r.learnSpared(value)
 	r.Floor = message.Floor{Generation: value.Floor.Generation, Settled: value.Floor.Settled}
+	if failure := value.Floor.Failure; failure.Generation == value.Floor.Settled {
+		r.Floor.State, r.Floor.Cause, r.Floor.Note = failure.State, failure.Cause, failure.Note
+	}
 	if open := value.OpenClaims(); len(open) == 0 {
 		r.Hook = nil
 	} else if r.Hook == nil || !slices.ContainsFunc(open, func(c known.Claim) bool { return c.ID == r.Hook.ID }) {

@@ -64,6 +64,7 @@ func (v *View) Next() (message.Intent, bool) {
 // Obstacle says what a waiting intent waits for, if anything.
 func (v *View) Obstacle(intent message.Intent) (reason message.Reason, waits bool) {
 	r, value := v.Record, &v.Place.Known
+	intent = app.WithTarget(r, intent)
 	intent.Paused = v.Tickets.Paused(r, value.Shut, intent, v.Reached)
 	reason, waits = r.Obstacle(intent, v.Has, v.Reached)
 	if waits {

@@ -173,9 +173,15 @@ func (p *Pair) PassesCalendar(step Step) bool {
 	if !step.Required && !step.Purge {
 		return hasLeave(step)
 	}
-	return slices.ContainsFunc(p.Steps, func(later Step) bool {
-		return hasLeave(later) && later.Generation >= step.Generation && !later.HeldBack()
-	})
+	goneBack := false
+	for _, later := range slices.Backward(p.Steps) {
+		takenBack := goneBack && later.Action == api.Deploy && !later.Required
+		if hasLeave(later) && later.Generation >= step.Generation && !later.HeldBack() && !takenBack {
+			return true
+		}
+		goneBack = goneBack || later.Action != api.Deploy && !later.deferred()
+	}
+	return false
 }
 
 // WorkOf is what a step, which runs some spec, must fit into its cluster's calendar. It is false if no calendar can hold the step.

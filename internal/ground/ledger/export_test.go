@@ -16,3 +16,6 @@ func (l *Ledger) Memory() string {
 	}
 	return string(wire.Encode(append(all, l.Touched(Change{}))))
 }
+
+// AsSent is for tests of what a cluster is told.
+var AsSent = asSent

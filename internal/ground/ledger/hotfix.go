@@ -275,7 +275,7 @@ func (l *Ledger) undone(pair *Pair, rollback bool, now int64) (generations []uin
 	for step, inEffect := range l.effects(pair, now) {
 		// The newest retreat that bears on it decides, since a rollback may return to what an earlier one undid.
 		at := slices.IndexFunc(retreats, func(retreat Step) bool {
-			return step.takenBackBy(retreat) || retreat.Origin == step.Origin || retreat.Settings == step.Generation
+			return step.takenBackBy(retreat) || retreat.Certain().Origin == step.Origin || retreat.Certain().Settings == step.Generation
 		})
 		if at >= 0 && step.takenBackBy(retreats[at]) || rollback && (latest.Generation == 0 || step.isFollowedBy(latest)) {
 			generations = append(generations, step.Generation)
@@ -347,12 +347,17 @@ func (u *update) noteBase(pair *Pair, step *Step) {
 	}
 }
 
-// SpecAsOf is how a good step's release ran as of a later generation: with the settings of the last hotfix that succeeded on it.
+// SpecAsOf is how the step that a cluster falls back to ran as of a later generation: with the settings of the hotfix that
+// its report names. Release 4.0 names none, so for what that ran, it is taken to be the last that succeeded.
 func (l *Ledger) SpecAsOf(pair *Pair, good Step, generation uint64) spec.App {
+	if pair.Shown != nil && (pair.Shown.Status.GoodFix != 0 || good.Outcome.Origin != 0) {
+		good.Settings = pair.Shown.Status.GoodFix
+		return l.Intent(pair, good).Spec
+	}
 	app := l.Intent(pair, good).Spec
 	step, found := l.StepBefore(pair.Cluster, pair.App, generation+1)
 	for ; found && step.Generation > good.Generation; step, found = l.StepBefore(pair.Cluster, pair.App, step.Generation) {
-		if step.ChangesSettings() && (step.ran() || step.Generation == generation) {
+		if step.ChangesSettings() && step.Outcome.Fix == 0 && (step.ran() || step.Generation == generation) {
 			fixed, _ := l.Intent(pair, step).Spec.Onto(app)
 			fixed.Lacks = app.Lacks
 			return fixed

@@ -82,9 +82,9 @@ func (u *update) keepWayBack(pair *Pair, before []Holding) {
 	}
 	now, app := max(u.Time, pair.site.Report.Time), u.apps[pair.App]
 	target := u.rollbackWay(pair, now, false).target
-	good, _ := u.goodBeforeRemoval(pair, now)
+	good, _, _ := choice{u.Ledger, pair, now}.lastGood()
 	for _, holding := range before {
-		if _, held := pair.Holding(holding.Release); !held && !holding.Gone && (holding.Release == target.Release || holding.Release == good.Release) {
+		if _, held := pair.Holding(holding.Release); !held && !holding.Gone && (holding.Release == target.Release || holding.Release == good.target.Release) {
 			app.part(holding.Release, now)
 			u.saveApp(app)
 		}

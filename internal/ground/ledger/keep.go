@@ -24,7 +24,7 @@ func (l *Ledger) keepInForce(cluster string, label message.Crate) int {
 	if l.MayLack(pair.site) {
 		lost = l.meta.RestoreBoundary
 	}
-	for step := range l.past(pair) {
+	for step, mayBeLeft := range (choice{ledger: l, pair: pair}).steps() {
 		if step.Outcome.State == message.Failed {
 			continue
 		}
@@ -33,7 +33,8 @@ func (l *Ledger) keepInForce(cluster string, label message.Crate) int {
 			return 0
 		}
 		keep = max(keep, terms.Keep)
-		if named && step.ran() && !step.Outcome.OnProbation {
+		passed := step.ran() && !step.Outcome.OnProbation && (len(step.Ties.Group) == 0 || !isUndecided(l, pair, step))
+		if named && passed && !mayBeLeft {
 			if step.Generation <= lost {
 				return 0
 			}
@@ -50,9 +51,9 @@ func (l *Ledger) keepInForce(cluster string, label message.Crate) int {
 // that has lost its state packs its folder's files again, and with no `keep` until the app next starts.
 func (l *Ledger) NeedsIDs(cluster string, label message.Crate) bool {
 	if pair := l.Pair(cluster, label.Box.App); pair != nil && label.Terms.Keep == 0 {
-		for step := range l.past(pair) {
+		for step, mayBeLeft := range (choice{ledger: l, pair: pair}).steps() {
 			terms, named := l.Intent(pair, step).Spec.Outbox[label.Box.Name]
-			if terms.Keep > 0 || named && step.ran() {
+			if terms.Keep > 0 || named && step.ran() && !mayBeLeft {
 				return terms.Keep > 0
 			}
 		}

@@ -52,7 +52,7 @@ func (p *Pair) keptMeets(step Step, need uint64) bool {
 // lacksNeed reports whether a step cannot have begun for want of another app: one has not met
 // its need, and either nothing that may have begun could, or the cluster has passed the step over.
 func (l *Ledger) lacksNeed(pair *Pair, step Step, now int64) bool {
-	if !step.Needs {
+	if !step.Needs || step.LastGood && step.Origin != 0 { // what has run waits for nothing
 		return false
 	}
 	origin, _ := l.Generation(pair.App, step.Origin)

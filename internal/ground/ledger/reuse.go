@@ -78,7 +78,7 @@ func (e earlierReleases) takenBy(deploy api.Submission, cluster string) (Step, s
 }
 
 func (e earlierReleases) of(generation uint64, cluster string) (Step, string, *api.Error) {
-	if step, _ := e.l.Step(cluster, e.app, generation); step.Origin != 0 {
+	if step, _ := e.l.Step(cluster, e.app, generation); step.Certain().Origin != 0 {
 		return step, cluster, nil
 	}
 	steps := e.stepsOf(generation)
@@ -107,7 +107,7 @@ func (e earlierReleases) stepsOf(number uint64) releaseSteps {
 	generation, _ := e.l.Generation(e.app, number)
 	for _, cluster := range generation.Clusters {
 		step, _ := e.l.Step(cluster, e.app, number)
-		if step.Origin == 0 {
+		if step.Certain().Origin == 0 {
 			continue
 		}
 		steps.all[step.Release] = cluster
@@ -154,6 +154,9 @@ func (l *Ledger) checkLeft(pair *Pair, good Step, waive bool) *api.Error {
 	for _, step := range slices.Backward(pair.Steps) {
 		var why string
 		switch {
+		case step.Generation > good.Generation && step.mayLeave(good, pair.Reported().Unproven):
+			return api.Errorf(api.Conflict, "%s has yet to carry out generation %d of %s, which may leave the release that it has reported; wait for that, or give --release and a generation",
+				pair.Cluster, step.Generation, pair.App)
 		case step.Generation <= good.Generation, step.Origin == 0, step.Release == good.Release:
 			continue
 		case step.Generation == held:

@@ -30,13 +30,11 @@ func (l *Ledger) permit(caller api.Caller, submission api.Submission, pair *Pair
 }
 
 // permitSpec checks the caller's rights against the spec that a step will run, where that is not the one that was
-// submitted. The proposer has checked a plain deploy's. A return to the last good release starts only what has run.
+// submitted. The proposer has checked a plain deploy's.
 func (l *Ledger) permitSpec(caller api.Caller, pair *Pair, step Step, origin Generation) *api.Error {
 	switch {
-	case step.Action == api.Rollback:
-		return caller.CheckPrivilege(pair.App, origin.Spec, []string{pair.Cluster})
-	case step.Action == api.Cancel:
-		return permitCancellation(l, caller, pair, step)
+	case step.Action == api.Rollback, step.Action == api.Cancel:
+		return permitReturn(l, caller, pair, step)
 	case step.Action == api.Deploy && step.Hotfix != nil:
 		return cmp.Or(caller.CheckReads(pair.App, origin.SpecOn(pair.Cluster), pair.Cluster), l.permitSettings(caller, pair, step))
 	}
@@ -73,8 +71,8 @@ func (l *Ledger) permitStart(caller api.Caller, order api.Steering, clusters []s
 				continue
 			}
 			refusal := caller.CheckPrivilege(pair.App, l.OriginOf(cluster, pair.App, step).Spec, []string{cluster})
-			if step.Action == api.Cancel {
-				refusal = permitCancellation(l, caller, pair, step)
+			if step.Action != api.Deploy {
+				refusal = permitReturn(l, caller, pair, step)
 			}
 			if refusal != nil {
 				return refusal
@@ -124,15 +122,29 @@ func (l *Ledger) permitSettings(caller api.Caller, pair *Pair, hotfix Step) *api
 	return nil
 }
 
-// permitCancellation lets any deployer keep what a cluster has reported running. To go back
-// to anything else takes the rights that a rollback to it would.
-func permitCancellation(l *Ledger, caller api.Caller, pair *Pair, step Step) *api.Error {
-	reported, _ := l.Step(pair.Cluster, pair.App, pair.Reported().Generation)
-	good, _ := l.ReportedGood(pair)
-	if step.Origin == 0 || step.Origin == reported.Origin && reported.Outcome.State != message.Failed || step.Origin == good.Origin {
+// permitReturn checks the caller's rights against each release that a rollback or a cancellation may start. Any deployer
+// may have a cluster keep its last good release, or what it has reported running when a later deploy is cancelled.
+func permitReturn(l *Ledger, caller api.Caller, pair *Pair, step Step) *api.Error {
+	if step.Removes() || step.wantsGood() && pair.LastRemoval() == 0 {
 		return nil
 	}
-	return caller.CheckPrivilege(pair.App, l.OriginOf(pair.Cluster, pair.App, step).Spec, []string{pair.Cluster})
+	starts := []Step{step}
+	if step.LastGood && step.Hotfix == nil && !step.wantsGood() {
+		starts = append(starts, choice{ledger: l, pair: pair}.candidates(step)...)
+	}
+	if step.Action == api.Cancel {
+		reported, _ := l.Step(pair.Cluster, pair.App, pair.Reported().Generation)
+		good, _ := l.ReportedGood(pair)
+		starts = slices.DeleteFunc(starts, func(s Step) bool {
+			return s.Origin == reported.Origin && reported.Outcome.State != message.Failed || s.Origin == good.Origin
+		})
+	}
+	for _, start := range starts {
+		if refusal := caller.CheckPrivilege(pair.App, l.OriginOf(pair.Cluster, pair.App, start).Spec, []string{pair.Cluster}); refusal != nil {
+			return refusal
+		}
+	}
+	return nil
 }
 
 // hastensBytes reports whether a step would lend its priority to a release that the cluster

@@ -186,13 +186,13 @@ func (c couple) standing(pair *Pair) Step {
 		returnsLater := s.Action != api.Deploy && (s.Paused || s.NotBefore > c.now)
 		return !s.Removes() && !s.ChangesSettings() && !returnsLater
 	})
-	if newest.Origin != 0 && !pair.turnedBack(newest) && newest.Outcome.State != message.Superseded {
-		return newest
-	}
 	if newest.LastGood && pair.Begun(newest) {
 		if running, known := c.ledger.reportedRunning(pair); known {
 			return running
 		}
+	}
+	if newest.Origin != 0 && !pair.turnedBack(newest) && newest.Outcome.State != message.Superseded {
+		return newest
 	}
 	ran := c.find(pair, func(s Step) bool {
 		return s.Origin != 0 && s.ran() && !pair.turnedBack(s) && !slices.Contains(newest.Undone, s.Generation)

@@ -26,7 +26,7 @@ func (l *Ledger) checkStanding(caller api.Caller, submission api.Submission) *ap
 		if refusal := caller.Check(api.Deployer, submission.App, []string{cluster}); refusal != nil {
 			return refusal
 		}
-		if pair := l.Pair(cluster, submission.App); pair == nil || pair.Newest().Origin == 0 {
+		if pair := l.Pair(cluster, submission.App); pair == nil || pair.Newest().Certain().Origin == 0 {
 			return api.Errorf(api.Conflict, "%s is no target, and has no release of %s for a wave to wait for", cluster, submission.App)
 		}
 	}

@@ -36,7 +36,7 @@ func equal[T any](t *testing.T, what string, got, want T) {
 
 func newest(d *lt.Fixture, cluster string) message.Intent {
 	pair := d.Pair(cluster, lt.App)
-	return d.Intent(pair, pair.Newest())
+	return ledger.AsSent(d.Intent(pair, pair.Newest()), pair.Newest())
 }
 
 func unsent(d *lt.Fixture, cluster string) (generations []uint64) {

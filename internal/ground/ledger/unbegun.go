@@ -54,7 +54,7 @@ func (b unbegun) holdsFor(pair *Pair, step Step) bool {
 	// Reports say nothing of what either end may have forgotten.
 	forgettable := step.Generation <= max(b.meta.RestoreBoundary, pair.Floored)
 	shown := pair.Shown != nil && pair.Shown.Status.Generation >= step.Generation
-	if !step.Needs || step.Origin == 0 || forgettable || shown {
+	if !step.Needs || step.Certain().Origin == 0 || forgettable || shown {
 		return false
 	}
 	origin, _ := b.Generation(pair.App, step.Origin)

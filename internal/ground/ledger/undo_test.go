@@ -176,7 +176,7 @@ func TestWhatARollbackOrACancellationReturnsTo(t *testing.T) {
 		{"deploy 1, deploy 2, rollback last-good, deploy 3", "cancel", "last good"},
 		{"deploy 1, runs, deploy 2, deploy 3, runs, rollback, rollback last-good, deploy 4", "cancel", "last good"},
 		{"deploy 1, runs, deploy 2, runs, rollback, rollback last-good, deploy 3", "cancel", "generation 1"},
-		{"deploy 1, runs, deploy 2, runs, rollback, rollback last-good, runs, deploy 3", "rollback", "generation 2"},
+		{"deploy 1, runs, deploy 2, runs, rollback, rollback last-good, runs, deploy 3", "rollback", "generation 1"},
 		{"deploy 1, runs, deploy 2, runs, rollback, runs, rollback last-good, runs, deploy 3", "rollback", "generation 1"},
 		{"deploy 1, runs, deploy 2, runs, deploy 3, runs, rollback to 1, runs", "rollback", "generation 1"},
 		{"deploy 1, runs, deploy 2, runs, rollback, runs, rollback to 2, runs", "rollback", "generation 1"},

@@ -88,6 +88,7 @@ const clashed = "the cluster has another intent under this number, which the gro
 
 func (v View) outcome(app, cluster string, generation ledger.Generation) api.Outcome {
 	step, _ := v.Ledger.Step(cluster, app, generation.Number)
+	step = step.Certain()
 	outcome := api.Outcome{Name: cluster, State: api.StatePending, Release: releaseName(step.Release), Version: step.Version, Wave: generation.Waves.Of(cluster)}
 	if step.Origin != step.Generation {
 		outcome.Restores = cmp.Or(step.Settings, step.Origin)

@@ -45,6 +45,7 @@ func OutlineTrial(v View, submit ledger.Submit) (saved api.Saved, refusal *api.E
 }
 
 func outlineOf(cluster string, step ledger.Step, generation ledger.Generation) api.Target {
+	step = step.Certain()
 	return api.Target{Name: cluster, Release: releaseName(step.Release), Version: step.Version, Wave: generation.Waves.Of(cluster)}
 }
 

@@ -18,7 +18,7 @@ func (v View) stayWarnings(pair *ledger.Pair, step ledger.Step, target api.Targe
 	if step.Action != api.Rollback || step.Hotfix != nil {
 		return nil
 	}
-	before := v.stepBefore(pair, step)
+	step, before := step.Certain(), v.stepBefore(pair, step).Certain()
 	good, hasGood := v.Ledger.ReportedGood(pair)
 	if before.LastGood && hasGood {
 		before = good

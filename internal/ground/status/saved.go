@@ -110,7 +110,7 @@ func (v View) guessDrafts(pairs []*ledger.Pair) map[guessKey]planner.Forecast {
 
 func (v View) target(pair *ledger.Pair, step ledger.Step, generation ledger.Generation) api.Target {
 	target := outlineOf(pair.Cluster, step, generation)
-	if step.Origin != step.Generation {
+	if step.Origin != step.Generation && !step.LastGood {
 		target.Restores = cmp.Or(step.Settings, step.Origin)
 		restored, _ := v.Ledger.Step(pair.Cluster, pair.App, step.Origin)
 		target.FailedBefore = restored.Outcome.State == message.Failed
@@ -131,7 +131,7 @@ func (v View) target(pair *ledger.Pair, step ledger.Step, generation ledger.Gene
 		base, _ := v.Ledger.Generation(pair.App, step.Base)
 		target.Changes = append([]string{fmt.Sprintf("a fix to generation %d", step.Base)}, settingChanges(pair.Cluster, base, generation)...)
 	}
-	if step.LastGood && step.Hotfix == nil && !v.Ledger.HasGood(pair) {
+	if step.LastGood && step.Hotfix == nil && step.Origin == 0 && !v.Ledger.HasGood(pair) {
 		target.Changes = []string{"a stop, unless a release has succeeded there unreported"}
 	}
 	return target

@@ -77,7 +77,7 @@ func (v View) row(pair *ledger.Pair) api.Status {
 	step := pair.Newest()
 	row := api.Status{
 		App: pair.App, Cluster: pair.Cluster, Observed: v.observed(pair),
-		Desired: api.Desired{Generation: step.Generation, Release: releaseName(step.Release), Version: step.Version, Action: step.Action, Priority: step.Priority.String(), Purge: step.Purge},
+		Desired: api.Desired{Generation: step.Generation, Release: releaseName(step.Certain().Release), Version: step.Certain().Version, Action: step.Action, Priority: step.Priority.String(), Purge: step.Purge},
 	}
 	row.Desired.Removal = step.Removes()
 	row.Hold = cmp.Or(pair.Reported().Hold, pair.Site().Report.Hold)

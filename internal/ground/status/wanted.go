@@ -96,7 +96,7 @@ func (v View) Wanted(query api.Query, number uint64) ([]api.Wanted, error) {
 	groups, files := map[content]*api.Wanted{}, map[*api.Wanted]spec.AppFile{}
 	for _, cluster := range clusters {
 		step := v.wantedStep(app, cluster, number)
-		if step.Origin == 0 || !v.sees(app, cluster) {
+		if step.Certain().Origin == 0 || !v.sees(app, cluster) {
 			continue
 		}
 		origin := v.Ledger.OriginOf(cluster, app, step)

@@ -1,0 +1,93 @@
+package app
+
+import (
+	"cmp"
+	"slices"
+
+	"lodestar/internal/cluster/known"
+	"lodestar/internal/protocol/message"
+)
+
+// The ground leaves a return to the cluster when its news is too old to tell what ran. The cluster then takes the
+// newest version that it has run and that is not undone, or the ground's own target if that is newer.
+
+// chooses reports whether an intent is such a return.
+func chooses(intent message.Intent) bool { return intent.LastGood && intent.Hotfix == nil }
+
+// returnTo is the newest version that the cluster has run, and that is not undone. Below goodBelow, it must be good.
+func returnTo(r *Record, undone func(generation uint64) bool, goodBelow uint64) (known.Ran, bool) {
+	unproven := (r.OnProbation() || ranOn(r)) && r.Prior != nil
+	for _, ran := range history(r) {
+		good := ran.Generation == r.PriorProven || ran.Generation == r.Proven && !unproven
+		if (good || ran.Generation >= goodBelow) && !undone(ran.Generation) && !undone(ran.Origin) {
+			return ran, true
+		}
+	}
+	return known.Ran{}, false
+}
+
+// ownChoice is what the cluster has run that a return goes to. It is false if there is none, or the ground's target comes first.
+func ownChoice(r *Record, intent message.Intent) (known.Ran, bool) {
+	goodBelow := intent.Generation
+	if intent.Cancels {
+		goodBelow = intent.GoodBelow
+	}
+	ran, found := returnTo(r, intent.TakesBack, goodBelow)
+	if target := intent.Otherwise; found && target != nil && ran.Generation < target.Generation {
+		found = slices.ContainsFunc(r.Outcomes, func(o Outcome) bool {
+			return o.Outcome.Generation == target.Generation && o.Outcome.State == message.Failed
+		})
+	}
+	return ran, found
+}
+
+// forgotBetter reports whether a later release than the ground's target was good here and is not undone, though
+// two others have displaced it. To go back past it could start old code on its data, so the return must fail.
+func forgotBetter(r *Record, intent message.Intent) bool {
+	return slices.ContainsFunc(r.Outcomes, func(kept Outcome) bool {
+		o := kept.Outcome
+		origin, wasGood := cmp.Or(o.Origin, o.Generation), o.State == message.Running && !o.OnProbation
+		displaced := r.Removed < o.Generation && o.Generation < r.PriorProven
+		return wasGood && displaced && origin > intent.Otherwise.Origin && !intent.TakesBack(o.Generation) && !intent.TakesBack(origin)
+	})
+}
+
+// WithTarget makes a return a named one if the cluster takes the ground's target. That may never have run
+// here, so it waits for all that it would have: its release, its needs, its group and its window.
+func WithTarget(r *Record, intent message.Intent) message.Intent {
+	target := intent.Otherwise
+	if target == nil || !chooses(intent) {
+		return intent
+	}
+	if _, own := ownChoice(r, intent); own || forgotBetter(r, intent) {
+		return intent
+	}
+	intent.Release, intent.Spec, intent.Origin, intent.LastGood = target.Release, target.Spec, target.Origin, false
+	intent.Resumes, intent.Repeats = target.Resumes, target.Repeats
+	intent.Ties.Group, intent.Ties.Awaits, intent.Ties.Excludes = target.Ties.Group, target.Ties.Awaits, target.Ties.Excludes
+	return intent
+}
+
+// resolveReturn names the release of a return that the cluster chooses. Any other intent stays as it is, and so does one with nothing to go to.
+func resolveReturn(r *Record, intent message.Intent) message.Intent {
+	if !chooses(intent) {
+		return intent
+	}
+	ran, own := ownChoice(r, intent)
+	if !own {
+		return WithTarget(r, intent)
+	}
+	intent.Release, intent.Spec, intent.Origin, intent.LastGood = ran.Version.Release, ran.Version.Spec, ran.Origin, false
+	return intent
+}
+
+// leastOrigin is the oldest deploy that an intent may run, or 0 if only the cluster's record can tell.
+func leastOrigin(intent message.Intent) uint64 {
+	switch target := intent.Otherwise; {
+	case !intent.LastGood:
+		return cmp.Or(intent.Origin, intent.Generation)
+	case target != nil && target.Generation != 0:
+		return target.Origin
+	}
+	return 0
+}
