@@ -56,6 +56,13 @@ func CheckOnto(a, old App, secrets []string) error {
 	if !fits {
 		return nil
 	}
+	// A file may not say these, but they only go unused.
+	if spliced.Runtime == Kubernetes {
+		spliced.Discover = a.Discover
+	}
+	if spliced.Rollout.Probation == 0 {
+		spliced.Rollout.FailIf = nil
+	}
 	// What an earlier Lodestar let pass must not hold up a hotfix.
 	if err := checkWhole(spliced, secrets); err != nil && checkWhole(old, nil) == nil && checkWhole(a, secrets) == nil {
 		return err

@@ -1,9 +1,11 @@
 package spec
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 )
 
 // mounting is a stateful container with volumes such as /own and /host:/path.
@@ -74,5 +76,14 @@ func TestASplicedSpecIsCheckedLikeAnyOther(t *testing.T) {
 		if err := CheckOnto(file, old, []string{"SECRET"}); !strings.Contains(fmt.Sprint(err), want) {
 			t.Errorf("got %v, want %s", err, want)
 		}
+	}
+}
+
+func TestAHotfixIsNotRefusedForWhatItLeavesUnused(t *testing.T) {
+	chart, needy, watched := DefaultApp(), DefaultApp(), mounting("")
+	chart.Runtime, needy.Runtime, needy.Needs = Kubernetes, Kubernetes, Needs{"db": 2}
+	watched.Metrics, watched.Rollout.Probation, watched.Rollout.FailIf = Metrics{HTTP: "/metrics", Keep: []string{"errors"}}, Duration(time.Hour), []string{"errors > 1"}
+	if err := errors.Join(watched.Validate(), CheckOnto(needy, chart, nil), CheckOnto(mounting(""), watched, nil)); err != nil {
+		t.Error(err)
 	}
 }
