@@ -35,7 +35,7 @@ func (c *Controller) copyFor(a *tracked, restore spec.Restore, machine int) orde
 	// The earlier doubt comes first, since waiving the later would waive both.
 	doubt := func(kind message.DoubtKind, upTo int64) {
 		if sure && upTo > waiver.Doubted && (kept.Doubt == 0 || upTo < kept.Doubted) {
-			kept.Sure, kept.Doubt, kept.Doubted = false, kind, upTo
+			kept.Sure, kept.Doubt, kept.Doubted, kept.Source = false, kind, upTo, c.keeper.App(box.App).Purge
 		}
 	}
 	if newest := c.newestMark(box); newest.Order > max(crate.Order, purged) && newest.Generation >= c.keeper.App(box.App).Purge {

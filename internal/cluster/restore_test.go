@@ -25,8 +25,17 @@ type dumpStores struct {
 	// first is controller 0's.
 	first *simdepot.Crates
 	loads []*program
-	// provided is the last box whose folder was made.
-	provided string
+	// provided is the last box whose folder was made, and watched the last that an agent took up.
+	provided, watched string
+}
+
+func (d *dumpStores) Watch(box message.Box, _ func()) func() {
+	d.watched = box.String()
+	return func() {}
+}
+
+func (*dumpStores) Look(_ message.Box, _ int64, done func(outbox.Found, outbox.OpenFiles)) {
+	done(outbox.Found{}, nil)
 }
 
 func (d *dumpStores) open(p *world.Process, self lan.Peer) outbox.Store {
@@ -310,14 +319,17 @@ func TestARestoreWaitsForAPersonIfTheNewestDumpIsLost(t *testing.T) {
 	}
 }
 
-func TestAReplicaThatWaitsForADumpOfItsOwnBoxHasAFolderForIt(t *testing.T) {
+func TestAReplicaThatWaitsForADumpHasAFolderForItThatIsWatched(t *testing.T) {
 	t.Parallel()
-	s, own := newRestoringSite(t), restoring(1)
-	own.Spec.Restore.From = web + "/dumps"
-	s.leader().keeper.Record(known.Value{Site: &known.Site{Crates: known.Newest{{Box: boxOf(own.Spec.Restore), Generation: 1, Order: 1}}}}, func() {})
-	s.deploy(own)
-	s.Run(time.Hour)
-	equal(t, "the doubts and the folder", s.doubts()+s.dumps.provided, "0@0 outdated; web/dumps")
+	for _, from := range []string{web + "/dumps", "job/dumps"} {
+		s, db := newRestoringSite(t), restoring(1)
+		db.Spec.Restore.From, db.Spec.Outbox = from, map[string]spec.Box{"dumps": {}}
+		s.leader().keeper.Record(known.Value{Site: &known.Site{Crates: known.Newest{{Box: boxOf(db.Spec.Restore), Generation: 1, Order: 1}}}}, func() {})
+		s.runRaised(time.Minute)
+		s.deploy(db)
+		s.Run(time.Hour)
+		equal(t, "the doubts and the folders", s.doubts()+s.dumps.provided+" "+s.dumps.watched, "0@0 outdated; "+from+" "+from)
+	}
 }
 
 func TestAReplicaWhoseRestoreEndsDuringAHoldStartsOnlyIfItsReleaseHasRun(t *testing.T) {

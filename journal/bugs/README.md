@@ -468,6 +468,8 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 ## Stateful replicas and their data
 - [A site forgot an added machine, and its replica started empty elsewhere](site-forgets-an-added-machine.md)
 - [A spare took the number of a machine that was only down](spare-takes-a-down-machines-number.md)
+- [A replaced computer never loaded the dump that was put back in a job's box](dump-in-a-jobs-box-is-never-taken.md)
+- [On NFS, an outbox took and deleted a file that another machine was still writing](outbox-takes-half-a-file-on-nfs.md)
 - [The manual restored a backup to a folder that nothing read](backup-restored-where-nothing-looks.md)
 - [`site restored` hid that data was lost](site-restored-hides-lost-data.md)
 - [A replica whose machine was off while every other disk was lost started empty elsewhere](forgotten-home-is-guessed.md)

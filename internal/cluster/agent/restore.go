@@ -12,6 +12,7 @@ import (
 	"lodestar/internal/content/digest"
 	"lodestar/internal/logbook"
 	"lodestar/internal/platform/loop"
+	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 )
 
@@ -171,9 +172,13 @@ func (s *slot) restoresFirst(version *order.Version, generation uint64, permit o
 		s.restBeforeRestore(s.agent.wall(refusalRetry))
 	case from != "" && kept.Doubt != 0:
 		r.stuck = fmt.Sprintf("it has no data, and its restore from %s waits for a person; see the alert data-in-doubt", from)
-		if source, box := version.Spec.Restore.Source(); source == s.app && able { // they may put the dump there again
-			runtime.ProvideBox(s.app, box)
-			s.agent.outbox.Open(s.app, generation, version.Spec.Outbox)
+		if source, box := version.Spec.Restore.Source(); able { // they may put the dump there again, and the box's app may wait for this one
+			runtime.ProvideBox(source, box)
+			if source == s.app {
+				s.agent.outbox.Open(s.app, generation, version.Spec.Outbox)
+			} else {
+				s.agent.outbox.Lend(message.Box{App: source, Name: box}, max(1, kept.Source))
+			}
 		}
 		s.restBeforeRestore(s.agent.wall(refusalRetry))
 	case from != "" && !kept.Sure:

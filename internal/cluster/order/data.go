@@ -79,6 +79,8 @@ type Copy struct {
 	// Doubt is why a person must decide on the restore. It concerns the files up to the message.Crate.Order Doubted.
 	Doubt   message.DoubtKind `cbor:"471,keyasint,omitempty"`
 	Doubted int64             `cbor:"472,keyasint,omitempty"`
+	// Source comes with a Doubt. It is the last purge of the box's app, if any, for a file that a person puts in the box.
+	Source uint64 `cbor:"1010,keyasint,omitempty"`
 	// Absence is set if computers that are out of reach keep Sure false. It differs with those, and in each epoch.
 	Absence uint64 `cbor:"-"`
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"lodestar/internal/content/crate"
 	"lodestar/internal/content/digest"
 	"lodestar/internal/platform/disk"
 	"lodestar/internal/platform/lan"
@@ -127,6 +128,17 @@ func (m *Machine) Open(app string, generation uint64, boxes map[string]spec.Box)
 			m.store(next)
 			m.watch(next)
 		}
+	}
+}
+
+// Lend opens a box of an app that may not have started here, for a person to put a file in. Until that app
+// starts, it takes a file of any size. generation is one that is not from before the app's last purge.
+func (m *Machine) Lend(box message.Box, generation uint64) {
+	switch f := m.folders[box]; {
+	case f == nil:
+		m.Open(box.App, generation, map[string]spec.Box{box.Name: {Limit: crate.LargestFile}})
+	case f.Generation < generation:
+		m.Open(box.App, generation, map[string]spec.Box{box.Name: f.Terms})
 	}
 }
 

@@ -109,9 +109,14 @@ type candidate struct {
 	withheld bool
 	// order is 0 unless a later file has been packed before it.
 	order int64
+	// inPlace is set if the last thing that happened to it was a write, and not a rename. Seen clears it once the file has stood still.
+	inPlace bool
 }
 
-func (c candidate) isOpen() bool { return c.folder.isOpen(c.name) }
+// isOpen is also true of a file that may have a writer whom this machine cannot see.
+func (c candidate) isOpen() bool {
+	return c.folder.isOpen(c.name) || c.inPlace && c.folder.writers.mayBeUnseen
+}
 
 // list gives the files that wait, and what is wrong with any that cannot be taken.
 func (b openedBox) list(largest int64) (found []candidate, problem string, err error) {
@@ -146,6 +151,7 @@ func (b openedBox) list(largest int64) (found []candidate, problem string, err e
 				}
 				found = append(found, candidate{
 					folder: folder, name: name, inode: stat.Ino, size: stat.Size, modified: stat.Mtim.Nano(), came: came, withheld: hidden || stat.Size > largest,
+					inPlace: stat.Ctim == stat.Mtim,
 				})
 			}
 		}

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/google/renameio/v2"
 
@@ -26,7 +27,21 @@ type Seen struct {
 }
 
 // memory has candidate.came for each of a box's files, and candidate.order for those that have one.
-type memory struct{ came, passed numbers }
+type memory struct {
+	came, passed numbers
+	// unchanged has when this agent first saw each as it is. A server's clock could not be trusted for that.
+	unchanged map[sighting]time.Time
+}
+
+// settle clears inPlace of the files that have not changed for a wall time.
+func (m *memory) settle(files []candidate, still time.Duration) {
+	before, now := m.unchanged, time.Now()
+	m.unchanged = map[sighting]time.Time{}
+	for i, file := range files {
+		since := cmp.Or(before[file.sighting()], now)
+		m.unchanged[file.sighting()], files[i].inPlace = since, file.inPlace && now.Sub(since) < still
+	}
+}
 
 // numbers is one for each of some files, and the file that stores them.
 type numbers struct {
@@ -50,7 +65,7 @@ type storedSighting struct {
 }
 
 // order dates all of a box's files as they were when first seen, and puts the oldest first.
-func (s *Seen) order(box message.Box, files []candidate) {
+func (s *Seen) order(box message.Box, files []candidate, still time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.boxes == nil {
@@ -62,6 +77,7 @@ func (s *Seen) order(box message.Box, files []candidate) {
 		m = &memory{came: loadNumbers(path), passed: loadNumbers(path + "@passed")}
 		s.boxes[box] = m
 	}
+	m.settle(files, still)
 	for i, file := range files {
 		files[i].came, files[i].order = cmp.Or(m.came.get(file), file.came), m.passed.get(file)
 	}

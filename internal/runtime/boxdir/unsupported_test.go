@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -46,10 +47,13 @@ func refuse(t *testing.T, refusals ...refusal) {
 }
 
 // ready lists, on the caller's thread, the files that could be packed.
-func (m machine) ready() (names []string, problem string) {
+func (m machine) ready() (names []string, problem string) { return m.readyAfter(stillFor) }
+
+func (m machine) readyAfter(still time.Duration) (names []string, problem string) {
 	opened := must(m.openBox(box))
 	defer opened.close()
 	files, problem, err := opened.list(100)
+	m.Seen.order(box, files, still)
 	for _, file := range must(files, err) {
 		if !file.withheld && !file.isOpen() {
 			names = append(names, file.name)
@@ -82,6 +86,32 @@ func TestWritersAreFoundWhereThereAreNoLeases(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestWithNoLeasesAFileThatWasWrittenInPlaceMustStandStill(t *testing.T) {
+	t.Parallel()
+	m := newMachine(t)
+	expect := func(want ...string) {
+		t.Helper()
+		if names, _ := m.readyAfter(time.Hour); !slices.Equal(names, want) {
+			t.Errorf("%v could be packed, and not %v", names, want)
+		}
+	}
+	passHour := func() {
+		for file, since := range m.Seen.boxes[box].unchanged {
+			m.Seen.boxes[box].unchanged[file] = since.Add(-time.Hour)
+		}
+	}
+	m.put("renamed", "whole")
+	must(0, os.WriteFile(m.path("scan"), []byte("row 1"), 0o600))
+	expect("renamed", "scan")
+	refuse(t, refusal{unix.SYS_FCNTL, 1, unix.F_SETLEASE, unix.EAGAIN})
+	expect("renamed")
+	passHour()
+	must(0, os.WriteFile(m.path("scan"), []byte("row 1, row 2"), 0o600))
+	expect("renamed")
+	passHour()
+	expect("renamed", "scan")
 }
 
 func TestAHiddenFileIsPutBackWhateverTheFileSystemLacks(t *testing.T) {

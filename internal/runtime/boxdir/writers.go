@@ -5,16 +5,23 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
 
 // Linux denies a lease on a file that is open for writing. But NFS 4 denies it whenever the server has
 // given no delegation, and some file systems have no leases. There the machine's processes are read instead.
+// Those show no writer on another machine, so a file that was written under its own name must also stand still for stillFor.
+
+// stillFor is fleet time.
+const stillFor = 5 * time.Minute
 
 // writers is what has been learnt about one folder while it is open.
 type writers struct {
 	probed, grantsLeases bool
+	// mayBeUnseen is set once a lease has failed to say whether a file is open.
+	mayBeUnseen bool
 	// open is nil until the processes have been read.
 	open map[fileID]bool
 }
@@ -47,6 +54,7 @@ func (f *boxFolder) hasWriter(fd int) bool {
 			return true
 		}
 	}
+	w.mayBeUnseen = true
 	if w.open == nil {
 		w.open = openForWriting()
 	}
