@@ -124,6 +124,8 @@ type OutboxDiscard struct {
 // OutboxDiscarded counts the files that went.
 type OutboxDiscarded struct {
 	Files int `json:"files"`
+	// Kept, unless 0, is the box's newest crate. It stays while an app of the cluster is restored from the box.
+	Kept uint64 `json:"kept,omitempty"`
 }
 
 // Outboxes lists those that have sent files, or have some waiting.

@@ -171,6 +171,13 @@ func (g *Ground) OutboxDownload(caller api.Caller, name api.OutboxName, number u
 // DiscardCrates deletes the files that have come from a box, up to one crate.
 func (g *Ground) DiscardCrates(caller api.Caller, discard api.OutboxDiscard, done func(api.OutboxDiscarded, error)) {
 	g.operate(caller, ledger.Command{Request: ledger.NewRequest(caller, discard.RequestID, discard), Unbox: &discard}, func(files uint64, err error) {
-		done(api.OutboxDiscarded{Files: int(files)}, err)
+		gone := api.OutboxDiscarded{Files: int(files)}
+		for left := range g.ledger.Crates(discard.Cluster, message.Box{App: discard.App, Name: discard.Box}, 0) {
+			if err == nil && left.Number <= discard.Through {
+				gone.Kept = left.Number
+			}
+			break
+		}
+		done(gone, err)
 	})
 }

@@ -202,12 +202,19 @@ func (u *update) discardCrates() (Result, api.AuditEntry) {
 	case asked.Through > box.Last.Number: // a retry could otherwise delete what has come meanwhile
 		return Result{Refusal: api.Errorf(api.Invalid, "crate %d has not come; the last is %d", asked.Through, box.Last.Number)}, entry
 	}
+	// The site may have only one copy of the file that a restore would load, and a person then needs the ground's.
+	restored := u.Site(box.Cluster) != nil && slices.ContainsFunc(u.Site(box.Cluster).Pairs(), func(pair *Pair) bool {
+		loads := func(step Step) bool { return u.Intent(pair, step).Spec.Restore.From == name.String() }
+		return !pair.Newest().Removes() && slices.ContainsFunc(pair.Steps, loads)
+	})
 	var going []Crate
 	for crate := range u.Crates(box.Cluster, name, 0) {
 		if crate.Number > asked.Through {
 			break
 		}
-		going = append(going, crate)
+		if !restored || crate.Label.Mark() != box.newest() {
+			going = append(going, crate)
+		}
 	}
 	before := box.Files
 	u.dropCrates(&box, going)

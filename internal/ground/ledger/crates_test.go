@@ -62,6 +62,33 @@ func TestADiscardedCrateDoesNotComeAgain(t *testing.T) {
 	}
 }
 
+func TestADiscardSparesTheCrateThatARestoreWouldLoad(t *testing.T) {
+	t.Parallel()
+	d, db := lt.New(), lt.Deploy(1, "a")
+	db.Spec.Stateful, db.Spec.Restore = true, spec.Restore{From: lt.Box.String(), Command: []string{"load"}}
+	db.App = "db"
+	if result := d.Submit(db); result.Refusal != nil {
+		t.Fatal(result.Refusal)
+	}
+	discard := func(through uint64, want ...int) {
+		t.Helper()
+		d.Do(ledger.Command{Caller: &lt.Admin, Unbox: &api.OutboxDiscard{OutboxName: api.OutboxName{App: lt.Box.App, Box: lt.Box.Name, Cluster: "a"}, Through: through}})
+		if !slices.Equal(keptOrders(d), want) {
+			t.Errorf("through %d, the ledger keeps %v", through, keptOrders(d))
+		}
+	}
+	for _, order := range []int{1, 3, 2} {
+		d.Crate("a", order, 1, spec.Box{})
+	}
+	discard(3, 3)
+	d.Crate("a", 4, 1, spec.Box{})
+	discard(4, 4)
+	removal := lt.Act(api.Remove, "a")
+	removal.App = db.App
+	d.Submit(removal)
+	discard(4)
+}
+
 func TestOnlyTheKeepInForceDeletes(t *testing.T) {
 	t.Parallel()
 	type generation struct {

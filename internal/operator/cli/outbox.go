@@ -176,6 +176,11 @@ func newOutboxDiscard(term *terminal) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return term.print(gone, func(w io.Writer) { fmt.Fprintf(w, "Discarded through crate %d (files: %d).\n", through, gone.Files) })
+		return term.print(gone, func(w io.Writer) {
+			fmt.Fprintf(w, "Discarded through crate %d (files: %d).\n", through, gone.Files)
+			if gone.Kept != 0 {
+				fmt.Fprintf(w, "Crate %d stays, since it has the file that a restore would load.\n", gone.Kept)
+			}
+		})
 	})
 }

@@ -91,7 +91,7 @@ func (d Dir) Look(name message.Box, largest int64, done func(found outbox.Found,
 		if err == nil {
 			defer box.close()
 			files, found.Problem, err = box.list(largest)
-			d.Seen.order(name, files, loop.Wall(d.Loop, stillFor))
+			d.Seen.order(name, files, d.still())
 		}
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			found.Problem = "cannot read the folder: " + err.Error()
@@ -130,7 +130,7 @@ func (d Dir) Pack(order outbox.Packing, done func(digest.Sum, error)) {
 		}
 		defer box.close()
 		waiting, _, err := box.list(outbox.Largest(order.Label.Terms))
-		d.Seen.order(order.Label.Box, waiting, loop.Wall(d.Loop, stillFor))
+		d.Seen.order(order.Label.Box, waiting, d.still())
 		var packed []crate.File
 		var orders []int64
 		var from *boxFolder

@@ -47,13 +47,11 @@ func refuse(t *testing.T, refusals ...refusal) {
 }
 
 // ready lists, on the caller's thread, the files that could be packed.
-func (m machine) ready() (names []string, problem string) { return m.readyAfter(stillFor) }
-
-func (m machine) readyAfter(still time.Duration) (names []string, problem string) {
+func (m machine) ready() (names []string, problem string) {
 	opened := must(m.openBox(box))
 	defer opened.close()
 	files, problem, err := opened.list(100)
-	m.Seen.order(box, files, still)
+	m.Seen.order(box, files, m.still())
 	for _, file := range must(files, err) {
 		if !file.withheld && !file.isOpen() {
 			names = append(names, file.name)
@@ -93,13 +91,13 @@ func TestWithNoLeasesAFileThatWasWrittenInPlaceMustStandStill(t *testing.T) {
 	m := newMachine(t)
 	expect := func(want ...string) {
 		t.Helper()
-		if names, _ := m.readyAfter(time.Hour); !slices.Equal(names, want) {
+		if names, _ := m.ready(); !slices.Equal(names, want) {
 			t.Errorf("%v could be packed, and not %v", names, want)
 		}
 	}
-	passHour := func() {
+	wait := func() {
 		for file, since := range m.Seen.boxes[box].unchanged {
-			m.Seen.boxes[box].unchanged[file] = since.Add(-time.Hour)
+			m.Seen.boxes[box].unchanged[file] = since.Add(-5 * time.Minute)
 		}
 	}
 	m.put("renamed", "whole")
@@ -107,10 +105,10 @@ func TestWithNoLeasesAFileThatWasWrittenInPlaceMustStandStill(t *testing.T) {
 	expect("renamed", "scan")
 	refuse(t, refusal{unix.SYS_FCNTL, 1, unix.F_SETLEASE, unix.EAGAIN})
 	expect("renamed")
-	passHour()
+	wait()
 	must(0, os.WriteFile(m.path("scan"), []byte("row 1, row 2"), 0o600))
 	expect("renamed")
-	passHour()
+	wait()
 	expect("renamed", "scan")
 }
 

@@ -17,6 +17,9 @@ import (
 // stillFor is fleet time.
 const stillFor = 5 * time.Minute
 
+// still is stillFor by the wall clock.
+func (d Dir) still() time.Duration { return time.Duration(float64(stillFor) / d.Loop.Speed()) }
+
 // writers is what has been learnt about one folder while it is open.
 type writers struct {
 	probed, grantsLeases bool
