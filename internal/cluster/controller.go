@@ -120,6 +120,8 @@ type Controller struct {
 	heard uint64
 	// level is the site's.
 	level level.Level
+	// tenureSince is when its role last changed, by the loop's elapsed time.
+	tenureSince time.Duration
 
 	apps   map[string]*tracked
 	sorted []*tracked // by name
@@ -415,7 +417,7 @@ func (c *Controller) SetLevel(site level.Level) {
 
 // beginTenure forgets all that belonged to the last role.
 func (c *Controller) beginTenure() {
-	c.machinesHeard = false
+	c.machinesHeard, c.tenureSince = false, c.loop.Elapsed()
 	// An agent of the first level does not acknowledge an order that has the number of the last leader's last.
 	c.seq += uint64(digest.Of(wire.Encode(c.office.Fence)).Short()) >> 32
 	clear(c.successes)

@@ -45,7 +45,7 @@ func (c *Controller) followHook(a *tracked) bool {
 	if silent {
 		// The claim stays open, since the machine may only be cut off. So the
 		// generation can fail now, but it cannot go on.
-		if r.Phase == app.Hooking && r.Version.Spec.Hooks.OnUnknown != spec.Continue && c.passed(m.Since, c.grace()) {
+		if r.Phase == app.Hooking && r.Version.Spec.Hooks.OnUnknown != spec.Continue && c.passed(silentSince(c, hook.Machine), c.grace()) {
 			c.change(a, func(r *app.Record) { r.LoseHook(fmt.Sprintf("machine %d went silent", hook.Machine), c.now()) })
 		}
 		return a.committing

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -11,7 +12,6 @@ import (
 	"lodestar/internal/cluster/place"
 	"lodestar/internal/cluster/turn"
 	"lodestar/internal/protocol/message"
-	"lodestar/internal/protocol/spec"
 )
 
 // A job has no instances. One without a schedule is its generation's hook. One
@@ -142,7 +142,7 @@ func (c *Controller) mayHaveSkipped(a *tracked, job *order.Version) bool {
 func (c *Controller) nextRun(a *tracked, job *order.Version, s *place.Slot) known.Run {
 	run := known.Run{Declared: max(a.Known.Run.Declared, c.keeper.Site().Declared), Number: a.Known.Run.Number + 1, Runs: runsOf(a), Blamed: a.Known.Run.Blamed}
 	run.Claim = known.Claim{ID: c.loop.Rand().Uint64() | 1, Generation: a.Record.Generation, Machine: s.Machine, Incarnation: c.machines[s.Machine].Incarnation}
-	run.Covered = c.coveredByRun(a, job)
+	run.Covered, run.Terms = c.coveredByRun(a, job), known.TermsOf(job)
 	run.Runs.Count += uint64(oneIf(run.Runs.State != message.RunDeclined))
 	run.Runs.Last, run.Runs.State = c.now(), message.RunOpen
 	return run
@@ -169,7 +169,7 @@ func (c *Controller) followRun(a *tracked) bool {
 	}
 	if !c.canAnswerFor(claim.Machine, claim.Incarnation) {
 		c.noteStuck(a, c.view(a).AwaitedRun() != "")
-		if job == nil || c.mustHaveEnded(job, claim.Machine) {
+		if terms := cmp.Or(run.Terms, known.TermsOf(job)); terms == (known.Terms{}) || c.mustHaveEnded(terms, claim.Machine) {
 			lost(fmt.Sprintf("machine %d went silent", claim.Machine))
 		}
 		return true
@@ -202,9 +202,14 @@ func (c *Controller) followRun(a *tracked) bool {
 
 // mustHaveEnded reports whether a run on a silent machine is over. Its shim stops it at its timeout,
 // and kills it after its grace period. It dies with that shim. A job whose machine may be paused has onSilence: wait.
-func (c *Controller) mustHaveEnded(job *order.Version, machine int) bool {
-	longest := time.Duration(job.Spec.AsRun().Hooks.Timeout) + c.wall(job.Spec.Stop.Period()+place.Hiccup)
-	return job.Spec.OnSilence != spec.Wait && c.passed(c.machines[machine].Since, longest+c.grace())
+func (c *Controller) mustHaveEnded(terms known.Terms, machine int) bool {
+	longest := time.Duration(terms.Timeout) + c.wall(terms.Stop+place.Hiccup)
+	return !terms.Waits && c.passed(silentSince(c, machine), longest+c.grace())
+}
+
+// silentSince is the latest that a machine which is out of reach can have begun something. An earlier leader may have reached it long after this one lost it.
+func silentSince(c *Controller, machine int) time.Duration {
+	return max(c.machines[machine].Since, c.tenureSince)
 }
 
 // noteWork has the keepers record where a job has succeeded, before its claim is closed.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
 )
 
 func TestAGenerationWaitsForARunWhoseAgentIsDown(t *testing.T) {
@@ -37,4 +38,39 @@ func TestTheCrewsRevertOfAScheduleStartsNoRun(t *testing.T) {
 	equal(t, "the runs", len(s.runs), 0)
 	s.Run(time.Hour)
 	equal(t, "the runs after its next time", len(s.runs), 1)
+}
+
+func TestASilentRunKeepsItsOwnTermsThroughTheCrewsRevert(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1, 3)
+	first, next := job(1, "30 * * * *"), job(2, everyTenMinutes, "HOOK=slow")
+	first.Spec.Timeout, next.Spec.OnSilence = spec.Duration(time.Minute), spec.Wait
+	next.Keep = append(next.Keep, releaseOf("job-1").Short())
+	s.install(first)
+	s.deploy(next)
+	s.busyMachine().Kill()
+	equal(t, "revert", s.crew(func(c *Controller, done func(error)) { CrewOf(c, 0).Revert(web, 2, "stuck", done) }), nil)
+	s.Run(3 * time.Hour)
+	equal(t, "the runs", len(s.runs), 1)
+	contains(t, s.status().Note, "bring it back, or retire it")
+}
+
+func TestANewLeaderCountsASilentRunsTimeoutFromNoEarlierThanItsOwnTenure(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1, 3)
+	s.Run(2 * time.Hour)
+	in := job(1, everyTenMinutes, "HOOK=slow")
+	in.Spec.Timeout = spec.Duration(time.Hour)
+	s.deploy(in)
+	m := s.busyMachine()
+	m.Kill()
+	s.Run(time.Minute)
+	for _, c := range s.controllers { // as if only the leader had reached it for hours
+		c.machines[m.index].Since = time.Second
+	}
+	s.leader().Kill()
+	s.Run(50 * time.Minute)
+	equal(t, "the runs within the timeout", len(s.runs), 1)
+	s.Run(20 * time.Minute)
+	equal(t, "whether another has followed", len(s.runs) > 1, true)
 }

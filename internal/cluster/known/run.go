@@ -2,8 +2,11 @@ package known
 
 import (
 	"cmp"
+	"time"
 
+	"lodestar/internal/cluster/order"
 	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
 	"lodestar/internal/protocol/wire"
 )
 
@@ -21,6 +24,23 @@ type Run struct {
 	Blamed uint64 `cbor:"220,keyasint,omitempty"`
 	// Covered includes this run. Release 3.0 drops it.
 	Covered Covered `cbor:"490,keyasint,omitzero"`
+	// Terms are zero if release 4.0 has stored the run.
+	Terms Terms `cbor:"1200,keyasint,omitzero"`
+}
+
+// Terms say when a run whose machine is silent must have ended. They are those of the job that was claimed, which the crew may revert meanwhile.
+type Terms struct {
+	Timeout spec.Duration `cbor:"1,keyasint,omitempty"`
+	Stop    time.Duration `cbor:"2,keyasint,omitempty"`
+	Waits   bool          `cbor:"3,keyasint,omitempty"`
+}
+
+// TermsOf gives a job's, or zero for none.
+func TermsOf(job *order.Version) Terms {
+	if job == nil {
+		return Terms{}
+	}
+	return Terms{Timeout: job.Spec.AsRun().Hooks.Timeout, Stop: job.Spec.Stop.Period(), Waits: job.Spec.OnSilence == spec.Wait}
 }
 
 func (r Run) compare(o Run) int {
@@ -39,6 +59,9 @@ func (r Run) Merge(o Run) Run {
 		return cmp.Or(cmp.Compare(x.Runs.State, y.Runs.State), cmp.Compare(x.Runs.Last, y.Runs.Last), cmp.Compare(sum(x.Runs), sum(y.Runs)), cmp.Compare(x.Blamed, y.Blamed))
 	})
 	r.Runs, r.Blamed = newer.Runs, newer.Blamed
+	if r.Terms != o.Terms {
+		r.Terms = later(r.Terms, o.Terms, wire.CompareCopies)
+	}
 	if r.Covered != o.Covered {
 		r.Covered = later(r.Covered, o.Covered, wire.CompareCopies)
 	}

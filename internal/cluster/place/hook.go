@@ -1,11 +1,12 @@
 package place
 
 import (
+	"cmp"
 	"slices"
 
 	"lodestar/internal/cluster/app"
+	"lodestar/internal/cluster/known"
 	"lodestar/internal/protocol/message"
-	"lodestar/internal/protocol/spec"
 )
 
 // hookSeat is the seat on which the generation's hook should run now, or nil if it must
@@ -44,8 +45,8 @@ func (v *View) dataAway(seats []*Slot) bool {
 
 // AwaitedRun says so if a job with onSilence: wait is kept waiting by a machine, once that has lasted.
 func (v *View) AwaitedRun() string {
-	run, job := v.Known.Run, v.Record.InForce()
-	if run.Runs.State != message.RunOpen || job == nil || job.Spec.OnSilence != spec.Wait {
+	run := v.Known.Run
+	if run.Runs.State != message.RunOpen || !cmp.Or(run.Terms, known.TermsOf(v.Record.InForce())).Waits {
 		return ""
 	}
 	machine := run.Claim.Machine
