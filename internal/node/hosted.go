@@ -3,8 +3,6 @@ package node
 import (
 	"cmp"
 	"context"
-	"os"
-	"path/filepath"
 
 	"lodestar/internal/content/depot"
 	"lodestar/internal/content/depot/ondisk"
@@ -46,9 +44,6 @@ func (p *process) hostAgent(ctx context.Context, site lan.Net) (*hostedAgent, la
 	if err := m.claimData(m.whoseInstances); err != nil {
 		return nil, nil, err
 	}
-	if err := linkApps(p.Data, m.Data); err != nil {
-		p.log.Warn("the apps' data is not in data/apps, but in data/machine/apps", "error", err)
-	}
 	others, err := m.joinSite(ctx)
 	if err != nil {
 		return nil, nil, err
@@ -56,15 +51,6 @@ func (p *process) hostAgent(ctx context.Context, site lan.Net) (*hostedAgent, la
 	hosted := &hostedAgent{process: m}
 	site, hosted.net = lan.Join(p.loop.Post, p.Peer(), site, m.Peer(), others)
 	return hosted, site, nil
-}
-
-// linkApps makes data/apps lead to a hosted agent's apps, so that a backup which is put there is found on every kind of computer.
-func linkApps(controller, machine string) error {
-	link, target := filepath.Join(controller, appsDir), filepath.Join(filepath.Base(machine), appsDir)
-	if found, _ := os.Readlink(link); found == target {
-		return nil
-	}
-	return os.Symlink(target, link)
 }
 
 func (h *hostedAgent) start(ctx context.Context, seams agentSeams) error {

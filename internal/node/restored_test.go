@@ -1,9 +1,11 @@
 package node
 
 import (
+	"bytes"
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"lodestar/internal/cluster/agent/datatag"
@@ -61,14 +63,18 @@ func TestRestoredMarksEachReplicasDataAsOld(t *testing.T) {
 	}
 }
 
-func TestTheManualsPathLeadsToAHostedAgentsApps(t *testing.T) {
-	node := config.Node{Role: config.Controller, Agent: true, Data: t.TempDir()}
-	machine := node.AgentPart().Data
-	err := errors.Join(linkApps(node.Data, machine), linkApps(node.Data, machine), os.MkdirAll(filepath.Join(machine, appsDir), 0o700))
-	if err := errors.Join(err, os.WriteFile(filepath.Join(node.Data, "apps", "backup"), nil, 0o600)); err != nil {
-		t.Fatal(err)
-	}
-	if _, err := os.Stat(filepath.Join(machine, appsDir, "backup")); err != nil {
-		t.Error(err)
+func TestEachPageThatNamesTheAppsFolderNamesAHostedAgentsToo(t *testing.T) {
+	hosted := filepath.Join(config.Node{Role: config.Controller, Agent: true, Data: "data"}.AgentPart().Data, appsDir)
+	for _, pattern := range []string{"../../docs/*.md", "../operator/cli/*.go", "../operator/cli/help/*"} {
+		pages, _ := filepath.Glob(pattern)
+		for _, page := range pages {
+			text, _ := os.ReadFile(page)
+			if bytes.Contains(text, []byte("data/apps/")) && !bytes.Contains(text, []byte(hosted)) && !strings.HasSuffix(page, "_test.go") {
+				t.Errorf("%s names data/apps, and not %s", page, hosted)
+			}
+		}
+		if len(pages) == 0 {
+			t.Errorf("nothing matches %s", pattern)
+		}
 	}
 }

@@ -4,8 +4,10 @@
 
 **Cause.** A controller that runs its machine too keeps the apps in `data/machine/apps`. Five places in the manual and the help name only `data/apps`.
 
-**Fix.** Such a node makes `data/apps` a link to that folder, so one path is right everywhere, also for scripts that follow the manual of 4.0. The manual now says where an image's volume is. If `data/apps` is already something else, it is left, and the log says where the data is.
+**Fix.** Each of them now names both, and the manual says where an image's volume is.
+
+**Tried, and taken out.** Making `data/apps` a link to that folder, in 55fee8d3, made one path right everywhere. But scripts that already look in both places, or follow links, then saw each file twice.
 
 **Cost.** None.
 
-**Test.** `TestTheManualsPathLeadsToAHostedAgentsApps`.
+**Test.** `TestEachPageThatNamesTheAppsFolderNamesAHostedAgentsToo`.

@@ -21,7 +21,7 @@ func newData(term *terminal) *cobra.Command {
 several with data of that replica. 'lodestar alerts' names the machine.
 
 Neither command deletes anything. Data that gives way is moved to data/apps/aside/APP when its machine
-is next needed, and stays there until a purge.`,
+is next needed, and stays there until a purge. On a controller's computer, data/apps is data/machine/apps.`,
 	}
 	data.AddCommand(dataCommand(term, message.Adopt, adoptShort), dataCommand(term, message.Discard, discardShort))
 	return data
