@@ -193,7 +193,7 @@ func (w Wait) words() string {
 	case WaitBelowFloor:
 		return "nothing starts, since both the ground and the cluster may have lost a later generation; deploy what is wanted again, or remove the app"
 	case WaitRepeatedUpgrade:
-		return "waiting for the cluster to repeat its upgrade of Lodestar, since release 3.0 would load a dump over the app's volumes"
+		return "the cluster runs a package that is below its level, and starts nothing until it has an upgrade of Lodestar; see `lodestar status lodestar`"
 	case WaitPauseOverruled:
 		return "the cluster has had a later order than this pause, which the ground has lost; pause it again, or resume it"
 	case WaitOpenedByLost:

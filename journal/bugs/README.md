@@ -841,3 +841,4 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [One fast clock lost every site's samples, and `events` left things out in silence](logbook-under-a-fast-clock-or-at-its-limits.md)
 - [`wait` never ended behind a proxy that buffers, and paging went round for ever](wait-behind-a-buffering-proxy.md)
 - [A scheduled job ran beside its own live run](silent-run-is-given-up-early.md)
+- [A new site with the package of 4.0 ran nothing in silence, and then failed its first deploy](new-site-with-an-older-package.md)

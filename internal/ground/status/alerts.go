@@ -228,7 +228,7 @@ func (v View) appAlerts(pair *ledger.Pair, site []api.Alert) (alerts []api.Alert
 // mayHalt is false for most pairs that wait, whose newest steps are merely on their way.
 func mayHalt(pair *ledger.Pair) bool {
 	step := pair.Newest()
-	return !pair.Begun(step) && (step.HeldBack() || step.After != 0 || len(pair.Reported().Waiting) > 0)
+	return !pair.Begun(step) && (step.HeldBack() || step.After != 0 || awaitsUpgrade(pair) || len(pair.Reported().Waiting) > 0)
 }
 
 // causeOf picks among a cluster's alerts one that accounts for an app's. An alert with a

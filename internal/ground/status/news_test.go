@@ -2,11 +2,13 @@ package status_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"lodestar/api"
 	"lodestar/internal/ground/ledger"
 	lt "lodestar/internal/ground/ledger/ledgertest"
+	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/wire"
 )
@@ -91,5 +93,18 @@ func TestAnAppThatIsBehindWhatARestoredGroundHadShownIsMissing(t *testing.T) {
 		if got != want {
 			t.Errorf("with generation %d reported, the alert says %q", generation, got)
 		}
+	}
+}
+
+func TestADeployToASiteWithAnOlderPackageAndNoUpgradeRaisesAnAlert(t *testing.T) {
+	t.Parallel()
+	d := newRelayed(t)
+	d.Submit(lt.Deploy(1, "a"))
+	d.Hear("a", message.Report{Version: "4.0.0", Program: level.Previous})
+	alerts, _ := d.view(lt.Admin).Alerts()
+	if !slices.ContainsFunc(alerts, func(a api.Alert) bool {
+		return a.Kind == api.RolloutHalted && strings.Contains(a.Message, "below its level")
+	}) {
+		t.Errorf("the alerts are %+v", alerts)
 	}
 }

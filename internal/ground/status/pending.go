@@ -8,6 +8,7 @@ import (
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/ground/ledger"
 	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
 )
 
 // clusterWait is a wait as its cluster gives it.
@@ -41,6 +42,9 @@ func either(first, second api.Wait) api.Wait {
 	return first
 }
 
+// awaitsUpgrade reports whether a pair's app is hidden from the program that its cluster runs.
+func awaitsUpgrade(pair *ledger.Pair) bool { return pair.Site().Hidden && !message.Public(pair.App) }
+
 // pending is what a step that has not begun waits for, as far as is known.
 func (v View) pending(pair *ledger.Pair, step ledger.Step) api.Wait {
 	switch by := v.Ledger.WithdrawnBy(pair, step); {
@@ -48,6 +52,9 @@ func (v View) pending(pair *ledger.Pair, step ledger.Step) api.Wait {
 		return api.Wait{Kind: api.WaitGroundMute, Detail: v.Notice(), Halted: true}
 	case pair.IsBelowFloor():
 		return api.Wait{Kind: api.WaitBelowFloor, Halted: true}
+	case awaitsUpgrade(pair):
+		own := v.Ledger.Pair(pair.Cluster, spec.SelfApp)
+		return api.Wait{Kind: api.WaitRepeatedUpgrade, Halted: own == nil || own.Newest().Removes()}
 	case step.Paused && pair.ReportedRevision(step.Generation) > step.Revision:
 		return api.Wait{Kind: api.WaitPauseOverruled}
 	case by != 0 && (v.pauseRaces(pair, step) || len(step.Wave.Gate) > 0 && !pair.Confirmed(pair.Newest())):

@@ -111,7 +111,7 @@ func replaceChanged(path string, data []byte, mode os.FileMode) error {
 
 func (a pemFile[T]) block(value T) *pem.Block {
 	data := wire.Encode(value)
-	return &pem.Block{Type: a.label, Headers: map[string]string{"Format": pemFormat, "Checksum": checksum(data)}, Bytes: data}
+	return &pem.Block{Type: a.label, Headers: map[string]string{"Format": formatOf(value), "Checksum": checksum(data)}, Bytes: data}
 }
 
 func (a pemFile[T]) write(dir string, value T) error {
@@ -130,7 +130,7 @@ func (a pemFile[T]) read(dir string) (value T, err error) {
 	switch block, _ := pem.Decode(text); {
 	case block == nil || block.Type != a.label:
 		return value, exit.BadInput.Errorf("%s is not the file that lodestar wrote", path)
-	case block.Headers["Format"] != pemFormat:
+	case block.Headers["Format"] != pemFormat && block.Headers["Format"] != foundingFormat:
 		return value, exit.BadInput.Errorf("%s has format %q, and this version of Lodestar reads %s", path, block.Headers["Format"], pemFormat)
 	case block.Headers["Checksum"] != checksum(block.Bytes):
 		return value, exit.BadInput.Errorf("%s is damaged", path)

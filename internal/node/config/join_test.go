@@ -5,11 +5,13 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"strings"
 	"testing"
 	"time"
 
 	"lodestar/internal/node/config"
 	"lodestar/internal/protocol/keys"
+	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/signing"
 	"lodestar/internal/protocol/spec"
@@ -56,5 +58,22 @@ func TestANodeKeepsItsLaterKeysUntilItJoinsAgain(t *testing.T) {
 	must(0, os.WriteFile(filepath.Join(node.Dir, "own"), []byte("damaged"), 0o600))
 	if own := must(node.Credentials()).OwnFile.Own; own.Keys[0].Public() != second {
 		t.Error("after damage it does not return to the key that it joined with")
+	}
+}
+
+func TestOnlyATicketThatFoundsAClusterOfTheTopLevelIsKeptFromThePreviousRelease(t *testing.T) {
+	for _, c := range []struct {
+		founds int64
+		at     level.Level
+		kept   bool
+	}{{100, level.Top, true}, {0, level.Top, false}, {100, level.Previous, false}} {
+		ticket, path := newTicket(), filepath.Join(t.TempDir(), "mars.ticket")
+		ticket.Founds, ticket.Kit.Charter.Members = c.founds, []message.Member{{Node: ticket.Secret.Site, Role: message.Cluster, Level: c.at}}
+		if err := ticket.Write(path); err != nil {
+			t.Fatal(err)
+		}
+		if kept := !strings.Contains(string(ticket.Text()), "Format: 1\n"); kept != c.kept || must(config.ReadTicket(path)).Founds != c.founds {
+			t.Errorf("%+v: it is written as\n%s", c, ticket.Text())
+		}
 	}
 }
