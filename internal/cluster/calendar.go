@@ -5,8 +5,14 @@ import (
 	"lodestar/internal/protocol/message"
 )
 
-// The calendar decides only when a generation or a restart begins. What has begun goes on, as do
+// The calendar decides only when a generation or a restart begins. What has changed anything goes on, as do
 // healing, reverts and scheduled runs: a rollout that stood half done for a week would be worse.
+
+// lateNotes are for a generation that has begun, and has yet to change anything.
+var lateNotes = map[message.Reason]string{
+	message.ForFreeze: "it could not start in time, and waits for the end of the freeze; to go on now, deploy it again with --break-freeze",
+	message.ForWindow: "it could not start in time, and waits for its next window; to go on now, deploy it again with --break-freeze",
+}
 
 // takeCalendar calls then once the keepers have recorded a calendar, or a later one, unless this controller ceases to lead.
 func (c *Controller) takeCalendar(calendar message.Calendar, then func()) {

@@ -43,6 +43,56 @@ func TestAFreezeOutlastsEveryControllersDiskAndEndsByItself(t *testing.T) {
 	s.expect(2, message.Running)
 }
 
+func TestAGenerationThatCouldDoNothingInTimeWaitsForTheCalendarAgain(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		first, hooked, required, breaks bool
+		then, want                      string
+	}{
+		"an upgrade":                {hooked: true, want: "1"},
+		"one with no hook":          {want: "1"},
+		"a first install":           {first: true, hooked: true},
+		"a first one with no hook":  {first: true},
+		"one that breaks a freeze":  {hooked: true, breaks: true, want: "2"},
+		"a deploy breaks it":        {hooked: true, then: "deploy", want: "3"},
+		"a rollback must follow it": {hooked: true, required: true, then: "rollback", want: "3"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s, next := newSite(t, 1, 1), stateful(2, 1)
+			if !c.first {
+				s.install(unhooked(stateful(1, 1)))
+			}
+			if !c.hooked {
+				next = unhooked(next)
+			}
+			s.machines[0].powerOff()
+			s.Run(time.Minute)
+			next.Calendar, next.Required, next.BreaksFreeze = s.frozen(3*time.Hour, 20*time.Hour), c.required, c.breaks
+			s.deploy(next)
+			s.expect(2, message.RollingOut)
+			s.Run(4 * time.Hour)
+			s.powerCut()
+			s.startAll()
+			s.Run(time.Hour)
+			last := next
+			if c.then != "" {
+				last = unhooked(stateful(3, 1))
+				last.BreaksFreeze, last.Rollback = true, c.then == "rollback"
+				s.deploy(last)
+			}
+			s.Run(time.Hour)
+			s.expectRunning(c.want)
+			if c.then == "" && !c.breaks {
+				equal(t, "the hooks in the freeze", len(s.hooks), 0)
+				contains(t, s.status().Note, "waits for the end of the freeze")
+			}
+			s.Run(14 * time.Hour)
+			s.expect(last.Generation, message.Running)
+		})
+	}
+}
+
 func TestNothingOvertakesAFreezeAndNoReplayBringsOneBack(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, 1, 3)

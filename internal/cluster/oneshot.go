@@ -6,6 +6,7 @@ import (
 
 	"lodestar/internal/cluster/app"
 	"lodestar/internal/cluster/order"
+	"lodestar/internal/cluster/turn"
 	"lodestar/internal/content/digest"
 	"lodestar/internal/protocol/message"
 )
@@ -22,6 +23,9 @@ func (c *Controller) advance(a *tracked, r *app.Record, intent message.Intent) {
 		r.Homes = view.Followed()
 	}
 	before, failing := *r, shownRuns(a).Failing
+	if turn.IsTimed(r, intent, c.reached) {
+		r.Timed = intent.Generation
+	}
 	r.ReviewGood(a.Known.Worked, c.config.Unseal, now)
 	origin := app.WithTarget(r, intent).Origin
 	begin(c, a, r, intent)

@@ -48,6 +48,11 @@ func (c *Controller) view(a *tracked) *place.View {
 func (c *Controller) plan(a *tracked, waiting ...*order.Version) place.Plan {
 	v := c.view(a)
 	v.Waiting, v.DataObstacle = waiting, c.dataObstacle(a)
+	clock := clockOf(c)
+	if reason, waits := clock.Late(v, calendarOf(c)); waits {
+		v.Untimely = lateNotes[reason]
+	}
+	lookAgain(c, clock)
 	return place.Want(*v)
 }
 

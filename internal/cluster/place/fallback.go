@@ -86,7 +86,7 @@ func (d *draft) keepSchedule(job *order.Version) {
 	yetToRun := app.Scheduled(r.Version) || r.Version.Spec.Job && r.Phase == app.Hooking
 	barred := r.Hook != nil || d.barsOldCode() && (len(r.Left) > 0 || !yetToRun)
 	serviceMayRun := slices.ContainsFunc(d.slots, (*Slot).inUse) || d.instancesAway() > 0
-	if barred || serviceMayRun || slices.Contains(d.Waiting, job) || d.Placeable(r.Version) {
+	if barred || serviceMayRun || slices.Contains(d.Waiting, job) || d.Placeable(r.Version) && d.Untimely == "" {
 		return
 	}
 	seats, _ := d.chooseSeats(job, d.slots)

@@ -64,7 +64,7 @@ func (d *draft) blocker() string {
 	case seatless && stateful, r.Phase == app.Hooking && r.Hook == nil && d.dataAway(d.seats):
 		return cmp.Or(stuck(d.slots), d.homeAway(target))
 	}
-	return cmp.Or(d.withholding(target), stuck(d.slots), d.hungSeat(), d.runLacksNeed())
+	return cmp.Or(d.withholding(target), stuck(d.slots), d.hungSeat(), d.runLacksNeed(), d.Untimely)
 }
 
 // withholding says why replicas are withheld, if any are.

@@ -27,6 +27,8 @@ type View struct {
 	// app's data is. DataObstacle says why, and is only repeated in a Reason.
 	Waiting      []*order.Version
 	DataObstacle string
+	// Untimely, if it is set, says why the calendar keeps the generation from its first act.
+	Untimely string
 }
 
 // Site is the part of a View that all apps share.
@@ -126,6 +128,9 @@ func (a *App) Forget(machine int) {
 	delete(a.Slots, machine)
 	a.inOrder = slices.DeleteFunc(a.inOrder, func(s *Slot) bool { return s.Machine == machine })
 }
+
+// IsPlaced reports whether any machine had an instance when it was last heard.
+func (a *App) IsPlaced() bool { return slices.ContainsFunc(a.inOrder, (*Slot).occupied) }
 
 // ForgetAll drops every slot.
 func (a *App) ForgetAll() { a.Slots, a.inOrder = nil, nil }

@@ -125,7 +125,7 @@ func Want(v View) Plan {
 func (d *draft) choosePace() pace {
 	r := d.Record
 	switch {
-	case r.Phase == app.Held, r.Phase == app.Hooking, slices.Contains(d.Waiting, d.target):
+	case r.Phase == app.Held, r.Phase == app.Hooking, slices.Contains(d.Waiting, d.target), d.Untimely != "":
 		return paused
 	case r.Phase == app.Removing && d.OnHold():
 		return paused
@@ -185,7 +185,7 @@ func (d *draft) reach(milestone Milestone, reached bool) {
 
 // preparing reports whether a paused target, or its hook, waits only for a machine to be ready.
 func (d *draft) preparing() bool {
-	return !d.OnHold() && d.Record.Hook == nil && !slices.Contains(d.Waiting, d.target)
+	return !d.OnHold() && d.Record.Hook == nil && !slices.Contains(d.Waiting, d.target) && d.Untimely == ""
 }
 
 // prepare has the seats of such a target get its release.

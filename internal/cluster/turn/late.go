@@ -1,0 +1,49 @@
+package turn
+
+import (
+	"lodestar/internal/cluster/app"
+	"lodestar/internal/cluster/place"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
+)
+
+// A generation may begin in time, and then wait for days, as for a machine that is off. While it has
+// changed nothing, nothing is lost if it waits for the calendar again.
+
+// IsTimed reports whether that goes for a waiting intent that is about to begin. Going back is urgent,
+// and a freeze must not fall between the members of a group.
+func IsTimed(r *app.Record, intent message.Intent, reached func(when int64) bool) bool {
+	isPlain := !intent.Rollback && !intent.Remove && !intent.LastGood && len(intent.Ties.Group) == 0
+	isApp := !intent.Spec.IsFiles() && r.App != spec.SelfApp
+	return isPlain && isApp && !r.Behind() && !r.PassesCalendar(intent, reached)
+}
+
+// Late says what in a calendar the current generation waits for, if anything.
+func (c *Clock) Late(v *place.View, calendar message.Calendar) (reason message.Reason, waits bool) {
+	r := v.Record
+	if !r.Phase.Undecided() || r.Timed != r.Generation || !isUntouched(v) {
+		return 0, false
+	}
+	work := message.WorkOf(r.Version.Spec, v.Size, true)
+	if c.Elapsed-v.Progressed < v.Grace() { // the time that machines take to get its release is no reason to miss a window
+		work.Length = 0
+	}
+	for _, later := range r.Waiting {
+		// These cannot pass a required generation.
+		if r.Required && later.BreaksFreeze {
+			return 0, false
+		} else if r.Required && later.Rollback {
+			work.Window = spec.Window{}
+		}
+	}
+	return c.Awaits(calendar, work)
+}
+
+func isUntouched(v *place.View) bool {
+	r := v.Record
+	if r.Good != nil || r.Hook != nil {
+		return r.NothingTried()
+	}
+	hasNoHook := len(r.Version.Spec.Hooks.BeforeRollout) == 0
+	return r.Phase == app.Hooking || hasNoHook && !r.Passed && !v.IsPlaced()
+}
