@@ -103,8 +103,7 @@ func joinRemovals(parts []api.Removal) api.Removal {
 func (g *Ground) installations(cluster, app string) (generation uint64, installed []installation) {
 	const mostRead = 1000
 	read, removed, replaced := 0, false, false
-	for saved := range g.ledger.History(app, math.MaxUint64) {
-		step, _ := g.ledger.Step(cluster, app, saved.Number)
+	for step, found := g.ledger.StepBefore(cluster, app, math.MaxUint64); found; step, found = g.ledger.StepBefore(cluster, app, step.Generation) {
 		ran := step.Origin != 0 && step.Outcome.State == message.Running
 		if origin, _ := g.ledger.Generation(app, step.Origin); origin.Spec.Runtime == spec.Kubernetes && (ran || !step.Queued) {
 			reverted := step.Outcome.State == message.Failed && origin.Spec.Rollout.OnFailure != spec.Hold

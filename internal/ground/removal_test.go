@@ -2,6 +2,7 @@ package ground
 
 import (
 	"io/fs"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -49,6 +50,17 @@ func TestARemovalsDryRunNamesWhatPruningCouldNotDelete(t *testing.T) {
 	d.Hear("a", message.Report{Machines: 3, Heard: d.Reformed(), Apps: []message.AppStatus{status}})
 	if got := removalAfter(t, d); got.Unpruned != "Service default/added" {
 		t.Errorf("got %+v", got)
+	}
+}
+
+func TestARemovalsDryRunLooksPastAnyNumberOfOtherClustersDeploys(t *testing.T) {
+	d := upgraded(1, 2, message.Running)
+	want := removalAfter(t, d)
+	for range 1000 {
+		d.Submit(lt.Deploy(1, "b"))
+	}
+	if got := removalAfter(t, d); !reflect.DeepEqual(got, want) {
+		t.Errorf("it says %+v, and not %+v", got, want)
 	}
 }
 

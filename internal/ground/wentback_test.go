@@ -1,6 +1,7 @@
 package ground
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -172,5 +173,23 @@ func TestAReceiptNamesAHoldThatHasReturnedSinceItWasLifted(t *testing.T) {
 		if receipt, _ := d.Receipt(site); len(receipt.Lifted) != c.lifted || len(d.Holds(site)) != c.holds {
 			t.Errorf("after %s, the receipt lifts %v, and the holds are %v", c.what, receipt.Lifted, d.Holds(site))
 		}
+	}
+}
+
+func TestAReceiptNamesAReturnedHoldHoweverManyWereLiftedSince(t *testing.T) {
+	d := lt.New()
+	report := func(revision uint64, action, app, hold string) message.Report {
+		return message.Report{
+			Controls: message.Change{Epoch: 1, Revision: revision}, Apps: []message.AppStatus{{App: app, Hold: hold}},
+			Crew: []message.CrewAction{{ID: revision, Action: action, App: app}},
+		}
+	}
+	for i := range uint64(65) {
+		d.Hear("a", report(2*i+1, "hold", fmt.Sprint("app-", i), "docking"))
+		d.Hear("a", report(2*i+2, "release", fmt.Sprint("app-", i), ""))
+	}
+	d.Hear("a", report(1, "hold", "app-0", "docking"))
+	if receipt, _ := d.Receipt(d.Site("a")); len(receipt.Lifted) != 1 {
+		t.Errorf("the receipt lifts %v", receipt.Lifted)
 	}
 }

@@ -341,6 +341,7 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 ## Keepers, and a cluster's lost disks
 - [One computer counted as two keepers](one-computer-counted-as-two-keepers.md)
 - [Holds and retirements were forgotten with the last keeper's disk](controls-lost-with-every-keeper.md)
+- [Lists that were cut to a length forgot what was still owed](bounds-forget-what-is-owed.md)
 - [A frozen leader took its successor's report for a loss](frozen-leader-thinks-it-went-back.md)
 - [A hook failed as unknown though the missing keepers were back](doubt-outlives-the-keepers-return.md)
 - [A cluster began a new epoch after every receipt](epoch-after-every-receipt.md)

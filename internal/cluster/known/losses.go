@@ -8,8 +8,9 @@ import (
 	"lodestar/internal/protocol/message"
 )
 
-// mostLosses bounds a site's value, and its reports.
-const mostLosses = 64
+// A site's value, and its reports, have its recentLosses. Of earlier ones, they have the last for each alert that those
+// would not raise. mostLosses is more than one of each kind for as many apps as a cluster may have.
+const recentLosses, mostLosses = 64, 8192
 
 // ShowLossesFor is how long the alert of a loss lasts.
 const ShowLossesFor = 24 * time.Hour
@@ -29,16 +30,17 @@ type Losses []Loss
 
 // With adds those that are not there yet.
 func (l Losses) With(losses ...message.Loss) Losses {
+	l = slices.Clip(l)
 	for _, loss := range losses {
 		next := Loss{Number: 1, Loss: loss}
 		if len(l) > 0 {
 			next.Number += l[len(l)-1].Number
 		}
 		if !slices.ContainsFunc(l, func(other Loss) bool { return other.Loss == loss }) {
-			l = l.Merge(Losses{next})
+			l = append(l, next)
 		}
 	}
-	return l
+	return l.bounded()
 }
 
 // Merge returns the latest that either has.
@@ -50,8 +52,23 @@ func (l Losses) Merge(other Losses) Losses {
 		}
 		return cmp.Compare(sum(x.Loss), sum(y.Loss))
 	})
-	all = slices.CompactFunc(all, func(x, y Loss) bool { return x.Number == y.Number && x.Loss == y.Loss })
-	return all[max(0, len(all)-mostLosses):]
+	return slices.CompactFunc(all, func(x, y Loss) bool { return x.Number == y.Number && x.Loss == y.Loss }).bounded()
+}
+
+// bounded goes by order alone, and not by what has been shown, so that copies agree in whatever order they merge.
+func (l Losses) bounded() (kept Losses) {
+	if len(l) <= recentLosses {
+		return l
+	}
+	alerted := map[message.Loss]bool{}
+	for _, loss := range slices.Backward(l) {
+		alert := message.Loss{Kind: loss.Loss.Kind, App: loss.Loss.App}
+		if len(kept) < recentLosses || !alerted[alert] && len(kept) < mostLosses {
+			alerted[alert], kept = true, append(kept, loss)
+		}
+	}
+	slices.Reverse(kept)
+	return kept
 }
 
 // Untold lists those that belong in reports.

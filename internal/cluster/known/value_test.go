@@ -87,3 +87,17 @@ func TestLossesAreNamedOnceAndTheOldestGiveWay(t *testing.T) {
 		t.Errorf("once those were told, untold are %v", untold)
 	}
 }
+
+func TestNoAppsLossGivesWayToThoseOfOthers(t *testing.T) {
+	all := []message.Loss{{Kind: message.LostHistory}}
+	for app := range 70 {
+		all = append(all, message.Loss{Kind: message.LostData, App: fmt.Sprint("app-", app)})
+	}
+	losses := known.Losses{}.With(all...)
+	for occasion := range uint64(100) {
+		losses = losses.With(message.Loss{Kind: message.LostData, App: "outbox", Occasion: occasion})
+	}
+	if untold := losses.Untold(); len(untold) != len(all)+64 || !slices.Equal(untold[:len(all)], all) {
+		t.Errorf("untold are %v", untold)
+	}
+}

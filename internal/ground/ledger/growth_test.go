@@ -75,13 +75,15 @@ func (c *crowd) reuse(generation uint64, clusters []string) {
 }
 
 // run has some sites report that they run their newest generations.
-func (c *crowd) run(clusters []string) {
+func (c *crowd) run(clusters []string) { c.report(clusters, message.Running) }
+
+func (c *crowd) report(clusters []string, state message.State) {
 	c.reports++
 	for _, cluster := range clusters {
 		report := message.Report{Epoch: 1, Index: c.reports, Machines: 3, Program: c.Fleet().Level(cluster)}
 		for _, pair := range c.Site(cluster).Pairs() {
 			step := pair.Newest()
-			report.Apps = append(report.Apps, message.AppStatus{App: pair.App, Generation: step.Generation, Intent: step.Hash, State: message.Running, Release: step.Release.Short(), Healthy: 1, Replicas: 1})
+			report.Apps = append(report.Apps, message.AppStatus{App: pair.App, Generation: step.Generation, Intent: step.Hash, State: state, Release: step.Release.Short(), Healthy: 1, Replicas: 1})
 			report.Held = append(report.Held, step.Release.Short())
 		}
 		c.Commit(c.t, ledger.Command{Report: &ledger.Heard[message.Report]{Cluster: cluster, Body: report}})
@@ -200,6 +202,17 @@ var widePlays = map[string]func(c *crowd){
 	"Report": func(c *crowd) {
 		c.submit(c.inWaves(lt.Deploy(2, c.Names...)))
 		c.run(c.Names)
+	},
+	"Report/of failures": func(c *crowd) {
+		c.submit(lt.Deploy(2, c.Names...))
+		c.report(c.Names, message.Failed)
+		c.submit(lt.Deploy(2, c.Names...))
+		c.submit(lt.Act(api.Rollback, c.Names...))
+	},
+	"Batch/a requirement again": func(c *crowd) {
+		for range 2 {
+			c.change(ledger.Submit{Submission: required(lt.Deploy(2, c.Names...))})
+		}
 	},
 	"Guard": func(c *crowd) {
 		first, second := c.halves()

@@ -24,7 +24,8 @@ func (l *Ledger) vacated(s *Site, app string) message.Bitmap {
 func noteRetirement(site *Site, answered uint64) {
 	for _, request := range site.OneOffs {
 		if request.ID == answered && request.Action == message.Retire && !slices.Contains(site.Report.Answers, answered) {
-			site.Retirements = lastOf(append(slices.Clip(site.Retirements), request), mostOneOffs)
+			others := slices.DeleteFunc(slices.Clone(site.Retirements), func(r message.Request) bool { return r.Machine == request.Machine })
+			site.Retirements = append(others, request)
 		}
 	}
 }

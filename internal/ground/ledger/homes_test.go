@@ -88,3 +88,14 @@ func TestAnEpochSaysWhenAJobLastRanOrItsScheduleLastChanged(t *testing.T) {
 		equal(t, "the time up to which it was attended", offeredFloor(d, 100).Attended, want)
 	}
 }
+
+func TestAnEpochNamesARetiredMachineHoweverManyRetirementsFollow(t *testing.T) {
+	t.Parallel()
+	d := lt.New()
+	d.Submit(lt.Deploy(1, "a"))
+	for i := range 101 {
+		id := d.Do(ledger.Command{Caller: &lt.Admin, Ask: &api.OneOff{Action: "retire", Targets: lt.On("a"), Machine: new(min(i, 1))}}).Number
+		d.Do(ledger.Command{Answer: &ledger.Heard[message.Answer]{Cluster: "a", Body: message.Answer{ID: id}}})
+	}
+	equal(t, "vacated", offeredFloor(d, 100).Vacated.Members(), []int{0, 1})
+}

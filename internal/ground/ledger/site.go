@@ -54,7 +54,7 @@ type Site struct {
 	Emptied EmptiedDisk `cbor:"811,keyasint,omitzero"`
 	// Regressed is the last epoch in which it reported an app below an earlier report of that epoch.
 	Regressed uint64 `cbor:"220,keyasint,omitempty"`
-	// Retirements are those that it has answered, and of which no report has told yet.
+	// Retirements are those that it has answered, and of which no report has told yet: the last of each machine.
 	Retirements []message.Request `cbor:"380,keyasint,omitempty"`
 	// Hidden is set if Report was made by a program that is shown only its upgrade. It then says nothing of other apps.
 	Hidden bool `cbor:"820,keyasint,omitempty"`
