@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"lodestar/internal/cluster/app"
 	"lodestar/internal/cluster/known"
 	"lodestar/internal/protocol/message"
 )
@@ -12,6 +13,17 @@ import (
 var lateNotes = map[message.Reason]string{
 	message.ForFreeze: "it could not start in time, and waits for the end of the freeze; to go on now, deploy it again with --break-freeze",
 	message.ForWindow: "it could not start in time, and waits for its next window; to go on now, deploy it again with --break-freeze",
+}
+
+// lateFiles says so if the calendar keeps a user from the generation of some Files that has begun.
+func lateFiles(c *Controller, files *tracked, user *app.Record) string {
+	clock := clockOf(c)
+	reason, waits := clock.LateFor(c.view(files), user, calendarOf(c))
+	lookAgain(c, clock)
+	if !waits {
+		return ""
+	}
+	return lateNotes[reason]
 }
 
 // takeCalendar calls then once the keepers have recorded a calendar, or a later one, unless this controller ceases to lead.

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -91,6 +92,44 @@ func TestAGenerationThatCouldDoNothingInTimeWaitsForTheCalendarAgain(t *testing.
 			s.expect(last.Generation, message.Running)
 		})
 	}
+}
+
+func TestFilesThatWaitedForAHoldRestartNoUserInAFreeze(t *testing.T) {
+	t.Parallel()
+	s, next := withModel(t, intent(1, "a")), filesOf(model, 2, "m2")
+	s.holdWeb("docking")
+	next.Calendar = s.frozen(3*time.Hour, 20*time.Hour)
+	s.deploy(next)
+	s.Run(4 * time.Hour)
+	equal(t, "the generation of the files", s.statusOf(model).Generation, 2)
+	s.holdWeb("")
+	s.Run(time.Hour)
+	equal(t, "the models in the freeze", modelsOf(s.instances(web)), "m1 m1 m1")
+	contains(t, s.statusOf(model).Note, "waits for the end of the freeze")
+	s.Run(17 * time.Hour)
+	equal(t, "the models after it", modelsOf(s.instances(web)), "m2 m2 m2")
+}
+
+func TestAFreezeDoesNotCutAGroupOfSlowAppsInTwo(t *testing.T) {
+	t.Parallel()
+	outcomes := map[uint64]bool{}
+	for minutes := 6; minutes < 100; minutes *= 2 {
+		s := newStack(t, 1, false)
+		s.secondClock()
+		calendar := s.frozen(time.Duration(minutes)*time.Minute, 20*time.Hour)
+		for _, m := range s.machines {
+			m.lag = 10 * time.Minute
+		}
+		for _, member := range stack(2, "b") {
+			member.Calendar = calendar
+			member.Spec.Hooks.BeforeRollout, member.Spec.Rollout.Deadline = nil, spec.Duration(20*time.Minute)
+			s.deploy(member)
+		}
+		s.Run(5 * time.Hour)
+		equal(t, fmt.Sprint("the last member's generation, ", minutes, " minutes before a freeze"), s.status().Generation, s.statusOf("db").Generation)
+		outcomes[s.status().Generation] = true
+	}
+	equal(t, "the outcomes", len(outcomes), 2)
 }
 
 func TestNothingOvertakesAFreezeAndNoReplayBringsOneBack(t *testing.T) {

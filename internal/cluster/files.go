@@ -156,6 +156,8 @@ func (j jury) awaited() place.Reason {
 		case has && (r.Target().Spec.Job || v.Proves() || !files.AnswersFor(r) && place.Failing(v.Present(), r.Target()) != nil):
 		case v.OnHold():
 			return waits(", and which the crew holds", true)
+		case lateFiles(j.c, j.files, r) != "":
+			return waits(": "+lateFiles(j.c, j.files, r), true)
 		case v.Hindrance() != "":
 			return waits(": "+v.Hindrance(), true)
 		default:

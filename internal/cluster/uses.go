@@ -94,7 +94,10 @@ func (c *Controller) bind(r *app.Record) bool {
 			return nil
 		},
 		Fits: func(user *order.Version, name string, files *order.Version) bool {
-			return c.checkSignedFor(user, name, files) == nil
+			// An app whose own files are lost is down, and waits for nothing.
+			present := user.Spec.Used[name]
+			mayWait := files == c.apps[name].Record.Version && !present.IsZero() && !c.holdings.absent(present)
+			return c.checkSignedFor(user, name, files) == nil && (!mayWait || lateFiles(c, c.apps[name], r) == "")
 		},
 		Has: c.config.Depot.Has, Lost: c.holdings.absent, OnHold: c.controls.holds(r.App),
 	})

@@ -376,6 +376,7 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A paused generation began from a log that was older than its pause](old-log-lifts-a-pause.md)
 ## Rollouts, reverts and holds
 - [An upgrade that could do nothing before a freeze ran its migration inside it](late-rollout-runs-in-a-freeze.md)
+- [A freeze fell between a migration and the app that needed it](freeze-cuts-a-group-in-two.md)
 - [The crew's revert undid two generations](crew-revert-undid-too-much.md)
 - [A generation was judged by starts that were not its own](generation-judged-by-older-starts.md)
 - [`onFailure: hold` started the wrong release, or none](hold-starts-what-it-should-not.md)

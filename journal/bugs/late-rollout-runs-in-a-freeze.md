@@ -11,3 +11,5 @@
 **What it costs.** One stored field. `rollout break-freeze` does nothing for a generation that has begun, so ending the wait takes a new deploy, as status says. If 4.0 stores the record again, the generation goes on as it did there.
 
 **Test.** `TestAGenerationThatCouldDoNothingInTimeWaitsForTheCalendarAgain`.
+
+**Files did the same** (`held-files-restart-no-user-in-a-freeze`). Their generation counted as begun while the crew held their user, who was then restarted in the freeze. A settled service now asks the calendar, with its own window, before it is bound to them. Test: `TestFilesThatWaitedForAHoldRestartNoUserInAFreeze`.

@@ -14,17 +14,31 @@ import (
 // and a freeze must not fall between the members of a group.
 func IsTimed(r *app.Record, intent message.Intent, reached func(when int64) bool) bool {
 	isPlain := !intent.Rollback && !intent.Remove && !intent.LastGood && len(intent.Ties.Group) == 0
-	isApp := !intent.Spec.IsFiles() && r.App != spec.SelfApp
-	return isPlain && isApp && !r.Behind() && !r.PassesCalendar(intent, reached)
+	return isPlain && r.App != spec.SelfApp && !r.Behind() && !r.PassesCalendar(intent, reached)
 }
 
 // Late says what in a calendar the current generation waits for, if anything.
 func (c *Clock) Late(v *place.View, calendar message.Calendar) (reason message.Reason, waits bool) {
 	r := v.Record
-	if !r.Phase.Undecided() || r.Timed != r.Generation || !isUntouched(v) {
+	if !r.Phase.Undecided() || r.Timed != r.Generation || app.IsFiles(r.Version) || !isUntouched(v) {
 		return 0, false
 	}
-	work := message.WorkOf(r.Version.Spec, v.Size, true)
+	return c.awaitsAgain(v, calendar, r.Version.Spec)
+}
+
+// LateFor is Late for the current generation of some Files, and a settled service that has yet to be restarted on them.
+func (c *Clock) LateFor(files *place.View, user *app.Record, calendar message.Calendar) (reason message.Reason, waits bool) {
+	r, running := files.Record, user.Target()
+	isSettledService := !user.Phase.InProgress() && running != nil && running.Spec.IsService()
+	if r.Phase != app.Rolling || r.Timed != r.Generation || !isSettledService || user.Has(r) {
+		return 0, false
+	}
+	return c.awaitsAgain(files, calendar, running.Spec.WithoutCommands())
+}
+
+// awaitsAgain is Awaits for the rollout of a spec, on behalf of a generation that has begun.
+func (c *Clock) awaitsAgain(v *place.View, calendar message.Calendar, rolled spec.App) (reason message.Reason, waits bool) {
+	r, work := v.Record, message.WorkOf(rolled, v.Size, true)
 	if c.Elapsed-v.Progressed < v.Grace() { // the time that machines take to get its release is no reason to miss a window
 		work.Length = 0
 	}

@@ -97,7 +97,7 @@ func (v *View) Obstacle(intent message.Intent) (reason message.Reason, waits boo
 	case r.Phase.InProgress() && !r.Behind() && !v.yields(intent), r.JudgedByUsers() && v.Others.StillJudging(intent):
 		return message.ForRollout, true
 	}
-	return v.untimely(intent)
+	return v.untimelyInGroup(intent)
 }
 
 // yields reports whether an unfinished generation gives way to a newer one.
