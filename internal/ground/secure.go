@@ -12,7 +12,7 @@ import (
 )
 
 // inTurn takes a submission through a step for each of some releases, until one fails.
-func inTurn(submit ledger.Submit, releases []digest.Sum, done func(ledger.Submit, error), step func(ledger.Submit, digest.Sum, func(ledger.Submit, error))) {
+func inTurn(submit ledger.Submit, releases []digest.Sum, done func(ledger.Submit, error), step releaseStep) {
 	step(submit, releases[0], func(submit ledger.Submit, err error) {
 		if err != nil || len(releases) == 1 {
 			done(submit, err)
@@ -24,7 +24,7 @@ func inTurn(submit ledger.Submit, releases []digest.Sum, done func(ledger.Submit
 
 // secureAll takes each release through a step that secures it. If that took so long that
 // the first may be collected before the intent is saved, it secures them all again.
-func (g *Ground) secureAll(submit ledger.Submit, step func(ledger.Submit, digest.Sum, func(ledger.Submit, error)), done func(ledger.Submit, error)) {
+func (g *Ground) secureAll(submit ledger.Submit, step releaseStep, done func(ledger.Submit, error)) {
 	began := g.loop.Elapsed()
 	inTurn(submit, submit.Submission.Uploads(), func(submit ledger.Submit, err error) {
 		if err == nil && submit.Refused == nil && g.loop.Elapsed()-began > loop.Wall(g.loop, depot.Grace/2) {
@@ -32,7 +32,7 @@ func (g *Ground) secureAll(submit ledger.Submit, step func(ledger.Submit, digest
 			return
 		}
 		done(submit, err)
-	}, step)
+	}, onItsClusters(g, submit.Submission, step))
 }
 
 func (g *Ground) replicate(submit ledger.Submit, id digest.Sum, done func(ledger.Submit, error)) {

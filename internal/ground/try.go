@@ -44,9 +44,9 @@ func estimateReleases(s *saving, next func(error)) {
 	case s.given.Submission.Action != api.Deploy:
 		next(nil)
 	case s.given.Stored:
-		inTurn(s.submit, s.submit.Submission.Uploads(), s.keeping(next), s.g.secure)
+		inTurn(s.submit, s.submit.Submission.Uploads(), s.keeping(next), onItsClusters(s.g, s.submit.Submission, s.g.secure))
 	default:
-		inTurn(s.submit, s.submit.Submission.Uploads(), s.keeping(next), s.estimate)
+		inTurn(s.submit, s.submit.Submission.Uploads(), s.keeping(next), onItsClusters(s.g, s.submit.Submission, s.estimate))
 	}
 }
 

@@ -1,0 +1,57 @@
+package ground
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"lodestar/api"
+	"lodestar/internal/content/digest"
+	"lodestar/internal/ground/ledger"
+	lt "lodestar/internal/ground/ledger/ledgertest"
+)
+
+func ownDeploy(version int, clusters ...string) api.Submission {
+	deploy := lt.Deploy(1000*version, clusters...)
+	deploy.OwnReleases, deploy.Releases = true, map[string]digest.Sum{}
+	for i, cluster := range clusters {
+		deploy.Releases[cluster] = lt.Release(1000*version + i)
+	}
+	return deploy
+}
+
+func TestAClustersOwnReleaseIsMeasuredOnlyAgainstWhatThatHas(t *testing.T) {
+	s := newTrio(t, 3)
+	names := s.widen(20)
+	s.save(ownDeploy(1, names...))
+	attempt := &saving{g: s.leader().ground, caller: lt.Admin, given: api.Trial{Submission: ownDeploy(2, names...), Earnest: true}}
+	prepare(attempt, func(error) {})
+	s.Run(time.Second)
+	for i := 1; i < len(names); i++ {
+		if bases := attempt.submit.Further[lt.Release(2000+i).Short()].Bases; !slices.Equal(bases, []digest.Sum{lt.Release(1000 + i)}) {
+			t.Fatalf("the release of %s is measured against %d", names[i], len(bases))
+		}
+	}
+	if submit := attempt.submit; len(submit.Measure.Bases) != len(names) || len(submit.Submission.Releases) != len(names) || submit.Specs != nil {
+		t.Errorf("the whole has %d bases, %d releases and %d specs", len(submit.Measure.Bases), len(submit.Submission.Releases), len(submit.Specs))
+	}
+}
+
+func TestWhatIsDerivedFromAClustersOwnReleaseIsToldToItAlone(t *testing.T) {
+	g, deploy := newTrio(t, 3).leader().ground, ownDeploy(1, "a", "b", "c")
+	for _, stateful := range []string{"a", "b", "c"} {
+		step := onItsClusters(g, deploy, func(submit ledger.Submit, id digest.Sum, done func(ledger.Submit, error)) {
+			if id == deploy.Releases[stateful] {
+				submit = g.markClaims(submit, id)
+			}
+			done(submit, nil)
+		})
+		var specs ledger.Specs
+		inTurn(ledger.Submit{Submission: deploy}, deploy.Uploads(), func(submit ledger.Submit, _ error) { specs = submit.Specs }, step)
+		for cluster := range deploy.Releases {
+			if app, resolved := specs[cluster]; !resolved || app.Derived.HasClaims != (cluster == stateful) {
+				t.Errorf("with claims on %s, %s has %+v", stateful, cluster, app.Derived)
+			}
+		}
+	}
+}
