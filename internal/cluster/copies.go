@@ -47,6 +47,9 @@ func (c *Controller) problems() []string {
 				"machine %d, at %s, runs on a copy of its data, so its stateful replicas wait; enlist it if the original is gone for good", index, m.Host))
 		}
 	}
+	if stranded := strandedMachine(c); stranded != "" {
+		problems = append(problems, stranded)
+	}
 	return problems
 }
 

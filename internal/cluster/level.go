@@ -1,9 +1,13 @@
 package cluster
 
 import (
+	"fmt"
 	"slices"
 
+	"lodestar/internal/cluster/keeper"
+	"lodestar/internal/cluster/place"
 	"lodestar/internal/platform/replica"
+	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 )
@@ -32,4 +36,21 @@ func (c *Controller) mayRunUpgrade() bool {
 		}
 	}
 	return slices.Contains(c.holdings.upgraded[:], true)
+}
+
+// strandedMachine names a machine in reach that is given no app, for its older package, and that has no upgrade to take.
+func strandedMachine(c *Controller) string {
+	if own := c.apps[spec.SelfApp]; own != nil && own.Record.Target() != nil {
+		return ""
+	}
+	at := slices.IndexFunc(c.machines, func(m place.Machine) bool { return m.Present && m.Told && m.Level < levelOfApps(c) })
+	if at < 0 {
+		return ""
+	}
+	return fmt.Sprintf("machine %d runs an older package, and so no app; install this release's there, or deploy an upgrade of Lodestar", at)
+}
+
+// levelOfApps is the lowest at which a machine is given any.
+func levelOfApps(c *Controller) level.Level {
+	return max(c.level, keeper.Level(c.keeper), level.Previous)
 }

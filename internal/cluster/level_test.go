@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -147,4 +148,18 @@ func TestAReportNamesTheStandbysThatHaveYetToFollowAnUpgrade(t *testing.T) {
 	s.Run(time.Hour)
 	equal(t, "after a removal", lagging(4, keeper.Runs{ByAgent: true}), "[3]")
 	equal(t, "once it has gone back", lagging(3, keeper.Runs{Proven: true}), "[]")
+}
+
+func TestAMachineWithAnOlderPackageAndNoUpgradeIsNamed(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1, 2)
+	s.Run(time.Hour)
+	s.raise()
+	s.leader().machines[1].Level = level.Previous
+	everywhere := intent(1, "a")
+	everywhere.Spec.Replicas = spec.All
+	s.install(everywhere)
+	s.Run(time.Hour)
+	contains(t, s.status().Note, "machine 1 runs an older package")
+	contains(t, strings.Join(s.report.Problems, "; "), "machine 1 runs an older package")
 }

@@ -5,10 +5,8 @@ import (
 	"slices"
 
 	"lodestar/internal/cluster/app"
-	"lodestar/internal/cluster/keeper"
 	"lodestar/internal/cluster/order"
 	"lodestar/internal/cluster/place"
-	"lodestar/internal/protocol/level"
 )
 
 // healUnrecorded replaces lost replicas while a write waits for keepers that are down, which it may do for good.
@@ -40,7 +38,7 @@ func (c *Controller) view(a *tracked) *place.View {
 	c.clock.Now = c.loop.Elapsed()
 	return &place.View{App: &a.App, Clock: &c.clock, Site: place.Site{
 		Machines: c.machines, Size: c.size, Apps: c.placed,
-		Controls: site.Controls, InDoubt: site.Doubt.Open(), Level: max(c.level, keeper.Level(c.keeper), level.Previous),
+		Controls: site.Controls, InDoubt: site.Doubt.Open(), Level: levelOfApps(c),
 	}}
 }
 

@@ -6,6 +6,8 @@
 
 **Fix.** A ticket that founds such a cluster has a format that 4.0 refuses, and whose name says which release is needed. A row that waits for its site's upgrade says so, and raises `rollout-halted` if there is none.
 
+A spare with that package was `up`, and was left out of `replicas: all` in silence. The cluster now names it as a problem, and in such an app's note, unless it has an upgrade to take.
+
 **Cost.** Computers for new clusters need the new package. A cluster that `init` wrote can still be started with an older one. It gets the alert, and its first hook still fails.
 
-**Tests.** `TestOnlyATicketThatFoundsAClusterOfTheTopLevelIsKeptFromThePreviousRelease`, `TestADeployToASiteWithAnOlderPackageAndNoUpgradeRaisesAnAlert`.
+**Tests.** `TestOnlyATicketThatFoundsAClusterOfTheTopLevelIsKeptFromThePreviousRelease`, `TestADeployToASiteWithAnOlderPackageAndNoUpgradeRaisesAnAlert`, `TestAMachineWithAnOlderPackageAndNoUpgradeIsNamed`.
