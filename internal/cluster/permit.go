@@ -102,10 +102,20 @@ func (c *Controller) permit(a *tracked, s *place.Slot, ask uint64, answered *uin
 		default:
 			permit := order.Permit{App: a.Name, Ask: ask, Generation: may.Generation, Purge: may.Purge, Kept: true, Rollback: value.Begun.Rollback}
 			permit.Reverts = value.Failed() && version.ID == app.IDOf(may.Good)
+			permit.UndoesSince = undoesSince(value, version)
 			permit.Hurried = s.HasStandIn() && a.GoesBack(c.present(a))
 			c.grant(a, s, permit, version, value)
 		}
 	})
+}
+
+// undoesSince is order.Permit.UndoesSince, for a machine that was away throughout a rollback.
+func undoesSince(value known.App, version *order.Version) uint64 {
+	verdict := value.LastVerdict()
+	if value.Begun.Rollback && verdict.Proven == value.Begun.Generation && verdict.Prior != nil && verdict.Prior.Release == version.Release {
+		return verdict.PriorProven
+	}
+	return 0
 }
 
 // startPatience is how long, in wall time, a slow start holds newer generations up. One that hangs must not keep its own fix away.

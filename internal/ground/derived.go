@@ -77,27 +77,25 @@ func (g *Ground) markClaims(submit ledger.Submit, id digest.Sum) ledger.Submit {
 	})
 }
 
-// markLikeDocker marks a container wherever the level allows it, unless the app already works without the mark.
+// markLikeDocker marks a container, unless it already works without the mark on that cluster. One that does not run it yet follows the other targets.
 func markLikeDocker(g *Ground, submit ledger.Submit) ledger.Submit {
 	if submit.Refused != nil || submit.Submission.Spec.Runtime != spec.Container {
 		return submit
 	}
 	clusters, _ := g.ledger.Targets(submit.Submission)
-	name := submit.Submission.App
-	runs := func(likeDocker bool) bool {
-		return slices.ContainsFunc(clusters, func(cluster string) bool {
-			good, known := g.ledger.ReportedGood(g.ledger.Pair(cluster, name))
-			if !known {
-				return false
+	runsMarked, some := map[string]bool{}, map[bool]bool{}
+	for _, cluster := range clusters {
+		if good, known := g.ledger.ReportedGood(g.ledger.Pair(cluster, submit.Submission.App)); known {
+			if old := g.ledger.OriginOf(cluster, submit.Submission.App, good).SpecOn(cluster); old.Runtime == spec.Container {
+				runsMarked[cluster], some[old.Derived.LikeDocker] = old.Derived.LikeDocker, true
 			}
-			old := g.ledger.OriginOf(cluster, name, good).SpecOn(cluster)
-			return old.Runtime == spec.Container && old.Derived.LikeDocker == likeDocker
-		})
+		}
 	}
-	if !spec.HasKeysOfCompose(submit.Submission.Spec) && !runs(true) && runs(false) {
-		return submit
-	}
-	return g.derive(submit, clusters, func(_ string, app *spec.App) { app.Derived.LikeDocker = true })
+	asks := spec.HasKeysOfCompose(submit.Submission.Spec)
+	return g.derive(submit, clusters, func(cluster string, app *spec.App) {
+		marked, runs := runsMarked[cluster]
+		app.Derived.LikeDocker = asks || marked || !runs && (some[true] || !some[false])
+	})
 }
 
 // markAdapts tells the clusters that get a chart whether it must be adapted.

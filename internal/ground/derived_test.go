@@ -211,3 +211,17 @@ func TestAContainerThatRanUnderThePreviousRulesKeepsThemUntilItsFileAsks(t *test
 		}
 	}
 }
+
+func TestANewSiteChangesNoOtherSitesContainer(t *testing.T) {
+	d, both := lt.New(), lt.Deploy(2, "a", "b")
+	for _, cluster := range []string{"a", "b"} {
+		deploy := lt.Deploy(1, cluster)
+		deploy.Spec.Runtime, deploy.Spec.Derived.LikeDocker = spec.Container, cluster == "b"
+		d.Report(cluster, d.Submit(deploy).Number, message.Running, 1)
+	}
+	both.Spec.Runtime = spec.Container
+	specs := markLikeDocker(&Ground{ledger: d.Ledger}, ledger.Submit{Submission: both}).Specs
+	if specs["a"].Derived.LikeDocker || !specs["b"].Derived.LikeDocker {
+		t.Errorf("got %+v", specs)
+	}
+}

@@ -32,12 +32,12 @@ func (g *Ground) inspect(submit ledger.Submit, id digest.Sum, done func(ledger.S
 	var chart inspect.Chart
 	var notes []string
 	var unfitHotfix *api.Error
-	hotfixed := g.hotfixedImages(submit)
+	hotfixed := g.hotfixedReleases(submit)
 	// New settings for a release that the app has must not wait for a better artifact.
 	app := g.ledger.App(submit.Submission.App)
 	isNew := app == nil || !g.ledger.Keeps(app, id)
 	g.loop.Go(func() {
-		unfitHotfix = g.checkHotfixedHomes(hotfixed)
+		unfitHotfix = g.checkHotfixed(hotfixed)
 		manifest, source, err := g.config.Open(id)
 		chunks := &watchedSource{Source: source}
 		unread = err

@@ -23,8 +23,8 @@ type hotfixed struct {
 	ofCode bool
 }
 
-// hotfixedImages lists what a deploy's hotfix would be put on, for each target that runs anything.
-func (g *Ground) hotfixedImages(submit ledger.Submit) (all []hotfixed) {
+// hotfixedReleases lists what a deploy's hotfix would be put on, for each target that runs anything.
+func (g *Ground) hotfixedReleases(submit ledger.Submit) (all []hotfixed) {
 	submission := submit.Submission
 	if submission.Hotfix == nil {
 		return nil
@@ -44,8 +44,8 @@ func (g *Ground) hotfixedImages(submit ledger.Submit) (all []hotfixed) {
 	return all
 }
 
-// checkHotfixedHomes refuses what a deploy of those settings and that release would be refused for. It is called off the loop.
-func (g *Ground) checkHotfixedHomes(all []hotfixed) *api.Error {
+// checkHotfixed refuses what a deploy of those settings and that release would be refused for. It is called off the loop.
+func (g *Ground) checkHotfixed(all []hotfixed) *api.Error {
 	checked, opened := map[digest.Sum]bool{}, map[string]bool{}
 	for _, fix := range all {
 		app, fits := fix.settings.Onto(fix.old)

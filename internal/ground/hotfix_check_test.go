@@ -69,7 +69,7 @@ func TestAHotfixMayNotDropTheVolumeOfTheHomeThatItKeeps(t *testing.T) {
 	old.Spec.Env, old.Spec.Volumes, fix.Hotfix = map[string]string{"HOME": "/srv/db"}, []spec.Volume{{Host: "/disk", Path: "/srv/db"}}, &api.Hotfix{}
 	d.Report("a", d.Submit(old).Number, message.Running, 1)
 	g := &Ground{ledger: d.Ledger}
-	if g.checkHotfixedHomes(g.hotfixedImages(ledger.Submit{Submission: fix})) == nil {
+	if g.checkHotfixed(g.hotfixedReleases(ledger.Submit{Submission: fix})) == nil {
 		t.Error("it is not refused")
 	}
 }
@@ -79,7 +79,7 @@ func TestAHotfixThatMovesAVolumeIsRefusedWhereTheClusterWouldMoveItToo(t *testin
 	next := old
 	next.Volumes = []spec.Volume{{Path: "/new"}}
 	for _, site := range []level.Level{level.Fourth, level.Fifth} {
-		if err := new(Ground).checkHotfixedHomes([]hotfixed{{level: site, old: old, settings: next}}); (err != nil) != (site == level.Fourth) {
+		if err := new(Ground).checkHotfixed([]hotfixed{{level: site, old: old, settings: next}}); (err != nil) != (site == level.Fourth) {
 			t.Errorf("at level %v: %v", site, err)
 		}
 	}

@@ -563,6 +563,9 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [An agent's restart gave a hook its whole timeout again](timeout-begins-again.md)
 
 ## Machines, processes and containers
+- [Who owned a container's files depended on one file, the machine's past, or another site](one-file-of-nobodys-takes-roots.md)
+- [A machine or a pod got another processor's build](build-chosen-by-its-configuration.md)
+- [A machine that missed a rollback gave the good image the failed one's volume](late-machine-mounts-a-failed-volume.md)
 - [A hook took the serving container's data, or found an empty file](hook-disturbs-the-serving-container.md)
 - [A failed image's volume hid the app's data](failed-volume-hides-data.md)
 - [A hotfix started the old image on the new file's volumes](hotfix-takes-the-new-volumes.md)
@@ -612,6 +615,7 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [Before Linux 6.2, an app could empty the node's files](landlock-lets-an-app-truncate.md)
 
 ## Kubernetes
+- [A takeover, a handover or an older server refused what 4.0 had begun to write](adapted-charts-meet-the-server.md)
 - [A hotfix was running, and the chart's old value still won](hotfix-leaves-the-charts-value.md)
 - [A rollback wrote an upgrade's custom hook, and other hooks were passed over](rollback-writes-custom-hooks.md)
 - [A handover, a revert or an upgrade of Lodestar lost a custom hook that the app needed](custom-hooks-that-must-last.md)

@@ -11,3 +11,5 @@
 **Cost.** Such hotfixes are refused, and below level 5 so is any that would not have the file's volumes, since 4.0's controllers splice the old way.
 
 **Tests.** `TestAHotfixLeavesAnImageItsVolumes`, `TestASplicedSpecIsCheckedLikeAnyOther`, `TestEveryFieldOfAnAppIsClassified` and `TestEachFieldIsSplicedAndSignedAsItsRowSays`.
+
+**Since.** The first version refused any hotfix of a chart whose file had a new need, since `Onto` adds that to `discover`. The rerun of `stacks` 6 showed it: `TestAHotfixIsNotRefusedForWhatItLeavesUnused`. The cluster repeats the check on the release that it really runs: `TestAHotfixDoesNotBeginOnAReleaseThatItWouldBreak`.

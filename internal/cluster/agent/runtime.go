@@ -37,6 +37,8 @@ type Instance struct {
 	Good bool `cbor:"-"`
 	// UndoesFailure is set until a rollback settles, if nothing has succeeded since its version did.
 	UndoesFailure bool `cbor:"-"`
+	// UndoesSince is as in order.Permit.
+	UndoesSince uint64 `cbor:"-"`
 	// Age is how long a survivor has run, in wall time.
 	Age time.Duration `cbor:"-"`
 	// Former has the secrets that the app has had of late, which it may have kept. They come back with a survivor, as Env does.

@@ -91,8 +91,9 @@ type slot struct {
 	// never stored, because of the secrets. Nor is former, which has that permit's older ones.
 	granted map[string]string
 	former  []string
-	// rollback and reverts are the last permit's word on its generation.
+	// rollback, reverts and undoesSince are the last permit's word on its generation.
 	rollback, reverts bool
+	undoesSince       uint64
 	trial             trial
 	fetch             *preparation
 	recycled          recycled
@@ -474,7 +475,7 @@ func (s *slot) permit(controller int, permit order.Permit) {
 		s.launch = nil
 	case v == granted:
 		s.granted, s.rollback, s.reverts, s.OrderedBy = permit.Env, permit.Rollback, permit.Reverts, max(permit.Generation, s.OrderedBy)
-		s.former, s.trial.hurried = permit.Earlier, permit.Hurried
+		s.former, s.trial.hurried, s.undoesSince = permit.Earlier, permit.Hurried, permit.UndoesSince
 		s.startInstance(max(permit.Generation, s.Generation))
 	case v == expired:
 		s.launch = nil
@@ -487,7 +488,7 @@ func (s *slot) startInstance(generation uint64) {
 	s.Generation, s.launch, s.trial.refusal, s.edited = generation, nil, "", true
 	s.restore.restored = false
 	started := s.describe(generation, s.Version, s.granted)
-	started.Former = s.former
+	started.Former, started.UndoesSince = s.former, s.undoesSince
 	started.Abandon = s.Abandon == started.Generation
 	started.Rollback, started.Reverts, started.Good = s.rollback, s.reverts, s.isLastGood(s.Version)
 	started.UndoesFailure = started.Rollback && started.Good && s.Settled.Generation < started.Generation

@@ -209,7 +209,11 @@ func (r *reader) addListed(found *Image, manifest oci.Manifest, platform *oci.Pl
 		r.partial = cmp.Or(r.partial, err)
 		return nil
 	}
-	if platform != nil { // a variant is often given only in the index
+	switch {
+	case platform == nil:
+	case platform.Architecture != "" && platform.Architecture != found.Config.Architecture: // a cross-compiled build names its builder's, and runtimes go by the index
+		found.Config.Architecture, found.Config.Variant = platform.Architecture, platform.Variant
+	default: // a variant is often given only in the index
 		found.Config.Variant = cmp.Or(found.Config.Variant, platform.Variant)
 	}
 	return err

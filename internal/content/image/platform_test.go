@@ -74,3 +74,19 @@ func TestTheImageIsFoundAmongWhatToolsSaveBesideIt(t *testing.T) {
 		t.Errorf("with no whole image: %v", err)
 	}
 }
+
+func TestTheIndexSaysWhichProcessorABuildIsFor(t *testing.T) {
+	files := it.Layout(it.Image{Architecture: "amd64", Config: oci.ImageConfig{User: "arm"}}, it.Image{Architecture: "amd64", Config: oci.ImageConfig{User: "amd"}})
+	var index oci.Index
+	must(0, json.Unmarshal(files[oci.ImageIndexFile], &index))
+	for i, architecture := range []string{"arm64", "amd64"} {
+		index.Manifests[i].Platform = &oci.Platform{OS: "linux", Architecture: architecture}
+	}
+	files[oci.ImageIndexFile] = must(json.Marshal(index))
+	images := must(image.Read(must(filetree.Dir(files.Write(t.TempDir())))))
+	for _, architecture := range []string{"arm64", "amd64"} {
+		if chosen, err := image.Only(images, architecture); err != nil || chosen.Config.Config.User+"64" != architecture {
+			t.Errorf("for %s: %v", architecture, err)
+		}
+	}
+}

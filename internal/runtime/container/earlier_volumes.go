@@ -111,7 +111,7 @@ func withoutFailed(start agent.Instance, declared, kept []imageVolume) []imageVo
 		case note == "":
 		case note == failed:
 			return true
-		case start.Reverts && note == strconv.FormatUint(start.Generation, 10), start.UndoesFailure:
+		case undoes(start, note):
 			if _, inner := around(kept, volume.target); inner != "" && volume.inner == "" && volume.unseed() {
 				return false
 			}
@@ -121,6 +121,13 @@ func withoutFailed(start agent.Instance, declared, kept []imageVolume) []imageVo
 		}
 		return false
 	})
+}
+
+// undoes reports whether a start goes back from the generation that a note names, and that never succeeded.
+func undoes(start agent.Instance, note string) bool {
+	maker, _ := strconv.ParseUint(note, 10, 64) // noteMaker wrote it
+	wasPassedOver := start.UndoesSince != 0 && start.UndoesSince < maker && maker < start.Generation
+	return start.UndoesFailure || wasPassedOver || start.Reverts && maker == start.Generation
 }
 
 // setAsideFailed comes before an image is given back the volumes that a failed one made. What that left at the path of

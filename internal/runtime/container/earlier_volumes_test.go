@@ -217,3 +217,13 @@ func TestAHookFindsNoEmptyFileWhereAnEntryWasDropped(t *testing.T) {
 		t.Errorf("with no instance, it ends with %q", problem)
 	}
 }
+
+func TestAMachineThatMissedARollbackLeavesOutOnlyAFailedImagesVolume(t *testing.T) {
+	for maker, want := range map[uint64]int{2: 1, 3: 1, 4: 0, 5: 1} {
+		run := volumeWith(t.TempDir(), "/run", "pid")
+		run.noteMaker(maker)
+		if kept := withoutFailed(agent.Instance{Generation: 5, Rollback: true, Good: true, UndoesSince: 3}, nil, []imageVolume{run}); len(kept) != want {
+			t.Errorf("of generation %d's volume, it has %v", maker, kept)
+		}
+	}
+}

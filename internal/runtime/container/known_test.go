@@ -17,10 +17,3 @@ func TestKnownBugARevertLeavesOutAVolumeThatAFailedImageMadeUnderThePreviousRele
 		return nil
 	})
 }
-
-func TestKnownBugAMachineThatMissedARollbackLeavesOutTheFailedImagesVolume(t *testing.T) {
-	run := volumeWith(t.TempDir(), "/run", "pid")
-	run.noteMaker(2)
-	late := agent.Instance{Generation: 3, Rollback: true, Good: true} // UndoesFailure has ended with the rollout
-	knownbug.ShowsIf(t, len(withoutFailed(late, nil, []imageVolume{run})) > 0, "the good image has it")
-}

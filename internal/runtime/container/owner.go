@@ -37,7 +37,7 @@ func (o *owners) has(layer string, uid uint32) bool {
 }
 
 // mountRoot mounts an instance's file system, on a doomed thread. Showing root's files as the user's takes Linux 5.19.
-// It would also show the user's as root's, so an image that has given that user any is left as it is.
+// It also shows the user's own as root's, so those are given back, which copies them to the writable layer.
 func (l *launcher) mountRoot(image unpacked, bundle string, runAs user) error {
 	upper := filepath.Join(bundle, "upper")
 	mount := func() error {
@@ -54,8 +54,18 @@ func (l *launcher) mountRoot(image unpacked, bundle string, runAs user) error {
 		}
 		layers = append(layers, layer)
 	}
-	if slices.ContainsFunc(layers, func(layer string) bool { return l.owners.has(layer, runAs.uid) }) || process.OwnMounts() != nil || !process.AsOwner(layers, int(runAs.uid), mount) {
+	hasOwn := slices.ContainsFunc(layers, func(layer string) bool { return l.owners.has(layer, runAs.uid) })
+	if process.OwnMounts() != nil || !process.AsOwner(layers, int(runAs.uid), mount) {
 		return mount()
 	}
-	return os.Lchown(filepath.Join(bundle, bundleRoot), int(runAs.uid), -1)
+	root := filepath.Join(bundle, bundleRoot)
+	if !hasOwn {
+		return os.Lchown(root, int(runAs.uid), -1)
+	}
+	return filepath.Walk(root, func(name string, info fs.FileInfo, err error) error { // nothing runs there yet
+		if err != nil || info.Sys().(*syscall.Stat_t).Uid != 0 {
+			return err
+		}
+		return os.Lchown(name, int(runAs.uid), -1)
+	})
 }

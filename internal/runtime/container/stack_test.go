@@ -68,10 +68,10 @@ func TestWhoeverRunsInRootsPlaceOwnsRootsFiles(t *testing.T) {
 	r.prints(plain, spec.App{Derived: likeDocker}, "cat /srv/text; echo; id -u", "whole\n65534")
 	r.prints(plain, spec.App{User: "app", Derived: likeDocker}, script, "refused")
 
-	t.Log("An image that was made for nobody keeps what it gave that user.")
+	t.Log("An image that was made for nobody keeps what it gave that user, and gets root's too.")
 	given := it.File("mine", "")
 	given.Uid, given.Mode = nobody, 0o600
-	r.prints(it.Layout(it.Image{Layers: [][]byte{r.shell, it.Layer(given)}}).Write(t.TempDir()), spec.App{Derived: likeDocker}, "echo kept >/mine && cat /mine", "kept")
+	r.prints(it.Layout(it.Image{Layers: [][]byte{r.shell, it.Layer(given)}}).Write(t.TempDir()), spec.App{Derived: likeDocker}, "echo kept >/mine && echo >/bin/new && cat /mine", "kept")
 	r.checkNothingIsLeft()
 }
 

@@ -52,7 +52,7 @@ func Check(m *release.Manifest, chunks release.Source, layers image.Memory) (not
 	for _, found := range opened.Images {
 		if len(found.Names) > 0 && !slices.ContainsFunc(found.Names, func(name string) bool { return used[name] }) {
 			used[found.Names[0]] = true // it may be there for several processors
-			notes = append(notes, fmt.Sprintf("No image field names %q, and no other value is that whole name with its tag. Nothing is rewritten to it, so the cluster must find that image by itself.", found.Names[0]))
+			notes = append(notes, fmt.Sprintf("No image field names %q, and no other value outside a Secret is that whole name with its tag. Nothing is rewritten to it, so the cluster must find that image by itself.", found.Names[0]))
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(absent)) {

@@ -122,3 +122,8 @@ func NotYet(err error) error {
 	}
 	return notYet{err}
 }
+
+// TakesNoVersion reports whether an apply that would create its object was refused for having a resourceVersion, as a Service's is before Kubernetes 1.23.
+func TakesNoVersion(err error) bool {
+	return err != nil && strings.Contains(err.Error(), "resourceVersion should not be set on objects to be created")
+}

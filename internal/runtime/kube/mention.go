@@ -64,6 +64,9 @@ func Mentions(object Object) []Mention {
 		}
 	case ref.APIVersion != "v1" || ref.Kind == "Pod" || ref.Kind == "ReplicationController":
 		f.walk(object.Get("spec"))
+		if ref.Kind == "Pod" || ref.Kind == "" {
+			f.walk(object.Get("metadata", "annotations"))
+		}
 	}
 	if object.Ref().Type() == Definition { // its texts describe other objects
 		return slices.DeleteFunc(f.found, func(m Mention) bool { return m.Place == InText })
@@ -77,7 +80,7 @@ type finder struct {
 }
 
 // labelHolders have values that select or describe, and never say what to run.
-var labelHolders = []string{"metadata", "selector", "nodeSelector", "matchLabels"}
+var labelHolders = []string{"selector", "nodeSelector", "matchLabels"}
 
 func (f *finder) walk(value any) {
 	switch value := value.(type) {
@@ -90,6 +93,8 @@ func (f *finder) walk(value any) {
 		for key, inner := range value {
 			volume := Object(value).Map(key)
 			switch {
+			case key == "metadata": // a webhook may take a sidecar's image from a pod's annotation
+				f.walk(volume.Get("annotations"))
 			case slices.Contains(labelHolders, key):
 			case key == "image" && Object(value).Text(key) != "":
 				f.addField(value, key, InField)

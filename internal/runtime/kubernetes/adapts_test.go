@@ -52,12 +52,17 @@ func theAppsVariablesReplaceTheCharts(m *machine) {
 
 func aVariableOfAWorkloadThatIsHandedOverIsReplaced(m *machine) {
 	pod := kube.Object{"metadata": kube.Object{"labels": kube.Object{"app": "d"}}, "spec": kube.Object{"containers": []any{
-		kube.Object{"name": "web", "image": "web", "env": []any{kube.Object{"name": "KEY", "value": "changeme"}}},
+		kube.Object{"name": "web", "image": "web", "env": []any{
+			kube.Object{"name": "KEY", "value": "changeme"}, kube.Object{"name": "SITE", "valueFrom": kube.Object{"fieldRef": kube.Object{"fieldPath": "metadata.name"}}},
+		}},
 	}}}
 	m.byHand("apps/deployments/", "web", kube.Object{ownerLabel: m.app}, kube.Object{"spec": kube.Object{"selector": kube.Object{"matchLabels": kube.Object{"app": "d"}}, "template": pod}})
-	m.env, m.adapts = map[string]string{"KEY": "real"}, true
-	m.settle(1, withContainerFields(workload("Deployment", "d", "one", ""), "env: [{name: KEY, value: changeme}]"))
-	m.equal("the variables", m.givenVariables(), "[lodestarKEY]")
+	m.env, m.adapts = map[string]string{"KEY": "real", "SITE": "davis"}, true
+	m.tries(1, withContainerFields(workload("Deployment", "d", "one", ""), "env: [{name: KEY, value: changeme}, {name: SITE, valueFrom: {fieldRef: {fieldPath: metadata.name}}}]"))
+	m.equal("the variables", m.givenVariables(), "[lodestarKEY lodestarSITE]")
+	m.withdraw(1, false)
+	m.equal("those that are given back", kube.Containers(kube.PodOf(m.get(theWorkload)))[0]["env"],
+		"[map[name:KEY value:changeme] map[name:SITE valueFrom:map[fieldRef:map[apiVersion:v1 fieldPath:metadata.name]]]]")
 }
 
 func tool(architecture string) it.Image {
@@ -67,18 +72,19 @@ func tool(architecture string) it.Image {
 func anImageIsServedWhereverItIsNamed(m *machine) {
 	m.archives = it.Files{"tool.tar": tool("").Docker().Tar()}
 	web := withContainerFields(workload("Deployment", "d", "'--image=tool:2', 'tool:2', tool, 'tool:3', 'run tool:2', 'other:80'", ""), "env: [{name: TOOL, value: 'tool:2'}]")
+	web = strings.Replace(web, "metadata: {labels:", "metadata: {annotations: {sidecar: 'tool:2'}, labels:", 1)
 	web = strings.Replace(web, "containers:", "volumes: [{name: model, image: {reference: 'tool:2', pullPolicy: Never}}], containers:", 1)
 	rendered := func() string {
 		desired := m.driven(1, web, settings("tool: 'docker.io/library/tool:2'")).desired
 		pod, own := kube.PodOf(desired.Objects[0]), m.images()[0].Digests[0]
-		text := fmt.Sprint(kube.Containers(pod)[0]["args"], kube.Containers(pod)[0]["env"], pod.Get("spec", "volumes"), desired.Objects[1]["data"])
+		text := fmt.Sprint(kube.Containers(pod)[0]["args"], kube.Containers(pod)[0]["env"], pod.Get("spec", "volumes"), desired.Objects[1]["data"], pod.Annotation("sidecar"))
 		return strings.NewReplacer(m.config.Registry.String(), "here", own.String(), "sum").Replace(text)
 	}
 	m.equal("as release 3.1 has it", rendered(), "[--image=tool:2 tool:2 tool tool:3 run tool:2 other:80] [map[name:TOOL value:tool:2]] "+
-		"[map[image:map[pullPolicy:Never reference:tool:2] name:model]] map[tool:docker.io/library/tool:2]")
+		"[map[image:map[pullPolicy:Never reference:tool:2] name:model]] map[tool:docker.io/library/tool:2]tool:2")
 	m.adapts = true
 	m.equal("adapted", rendered(), "[--image=here/named:2@sum here/named:2@sum tool tool:3 run tool:2 other:80] [map[name:TOOL value:here/named:2@sum]] "+
-		"[map[image:map[pullPolicy:IfNotPresent reference:here/named@sum] name:model]] map[tool:here/named:2@sum]")
+		"[map[image:map[pullPolicy:IfNotPresent reference:here/named@sum] name:model]] map[tool:here/named:2@sum]here/named:2@sum")
 }
 
 func aMoveRepeatsNoWorkThatNamesAnImage(m *machine) {

@@ -129,6 +129,10 @@ func (c *converger) conditional(ctx context.Context, action plan.Action) (plan.A
 
 func (c *converger) write(ctx context.Context, action plan.Action) error {
 	live, err := c.server.Write(ctx, action.Write)
+	if kube.TakesNoVersion(err) {
+		delete(action.Body.Map("metadata"), "resourceVersion") // conditional has copied it
+		live, err = c.server.Write(ctx, action.Write)
+	}
 	if err != nil {
 		return c.unlessOutage(ctx, err)
 	}

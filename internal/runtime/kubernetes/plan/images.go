@@ -75,3 +75,9 @@ func eachMovedImage(pod, live kube.Object, visit func(mention kube.Mention, regi
 		}
 	}
 }
+
+// tryMove is the server's answer to a manifest, if its object has an image from another machine. Otherwise it is nil.
+func (r *reader) tryMove(manifest, live kube.Object) (err error) {
+	eachMovedImage(manifest, live, func(kube.Mention, string) { _, err = r.try(kube.Apply(manifest), "move") })
+	return err
+}

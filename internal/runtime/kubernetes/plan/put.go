@@ -93,6 +93,13 @@ func (p *planner) change(manifest, live kube.Object) error {
 		return p.changePod(manifest, live)
 	case neverRolls(kind):
 		return p.changeBareSet(manifest, live)
+	case isCustom(manifest.Ref()):
+		if err := p.tryMove(manifest, live); errors.Is(err, errUnread) {
+			return err
+		} else if errors.Is(err, kube.ErrInvalid) || errors.Is(err, kube.ErrForbidden) { // its spec may be immutable
+			p.note("%v cannot change, so it still names the machine that first served its images", live.Ref())
+			eachMovedImage(manifest, live, pullFrom)
+		}
 	}
 	return p.apply(manifest, live)
 }

@@ -56,7 +56,7 @@ func Render(in agent.Instance, opened kube.Release, registry string) (Desired, e
 		err = cmp.Or(err, d.serveImages(object, opened, in.Spec.Derived.Adapts))
 		if pod := kube.PodOf(object); pod != nil {
 			d.adapt(object.Ref().Type(), pod)
-			replaceVariables(pod, in.Spec, d.Environment)
+			replaceVariables(pod, runsOnce(object.Ref()), in.Spec, d.Environment)
 		}
 	}
 	return d, err
@@ -64,7 +64,8 @@ func Render(in agent.Instance, opened kube.Release, registry string) (Desired, e
 
 // replaceVariables has the app's own take the place of the chart's, which would override envFrom. Each
 // entry stays in the list, or a workload that was handed over would keep the one that its maker gave it.
-func replaceVariables(pod kube.Object, app spec.App, environment kube.Object) {
+// Likewise its source is set to null. What runs once is made anew, and would run again if its manifest changed.
+func replaceVariables(pod kube.Object, isMadeAnew bool, app spec.App, environment kube.Object) {
 	for _, variable := range kube.Overriding(pod) {
 		name := variable.Text("name")
 		_, isPlain := app.Env[name]
@@ -75,7 +76,13 @@ func replaceVariables(pod kube.Object, app spec.App, environment kube.Object) {
 		if variable["value"] != nil {
 			variable["value"] = ""
 		}
-		variable["valueFrom"] = map[string]any{"secretKeyRef": map[string]any{"name": environment.Ref().Name, "key": name}}
+		source := map[string]any{}
+		for kind := range variable.Map("valueFrom") {
+			if !isMadeAnew {
+				source[kind] = nil
+			}
+		}
+		source["secretKeyRef"], variable["valueFrom"] = map[string]any{"name": environment.Ref().Name, "key": name}, source
 	}
 }
 
