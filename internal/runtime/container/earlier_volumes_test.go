@@ -199,17 +199,23 @@ func TestTheThirdReleaseCannotStartEmptyOnAVolumeThatHasMoved(t *testing.T) {
 	}
 }
 
-func TestAHookFindsNoEmptyFileWhereAnEntryWasDropped(t *testing.T) {
-	r := newRig(t)
+// servesAnEntry starts an instance with an entry of files in its volume. hook runs one without that, which fails if it finds a file there.
+func (r *rig) servesAnEntry() (server string, hook func(isRollback bool) (problem string)) {
 	image, app := r.withVolume("/data"), spec.App{Stateful: true, Files: map[string]spec.File{"/data/in/conf": {Text: "a"}}}
-	hook := func(isRollback bool) string {
+	hook = func(isRollback bool) string {
 		start := agent.Instance{App: "web", Hook: true, Rollback: isRollback, Spec: spec.App{Stateful: true}}
 		start.Spec.Hooks.BeforeRollout = []string{"sh", "-c", "touch /data/in/own && test ! -e /data/in/conf"}
 		return r.Exit(r.Start(start, image)).Problem
 	}
-	server := r.start(image, app, "trap exit TERM; sleep 600 & wait")
+	server = r.start(image, app, "trap exit TERM; sleep 600 & wait")
 	r.Healthy(server)
-	if refused, back := hook(false), hook(true); !strings.Contains(refused, "an empty file at /data/in/conf") || back != "exit status 1" {
+	return server, hook
+}
+
+func TestAHookFindsNoEmptyFileWhereAnEntryWasDropped(t *testing.T) {
+	r := newRig(t)
+	server, hook := r.servesAnEntry()
+	if refused, back := hook(false), hook(true); !strings.Contains(refused, "an empty file at /data/in/conf") || strings.Contains(back, "an empty file") {
 		t.Errorf("beside the instance, a hook ends with %q, and a rollback's with %q", refused, back)
 	}
 	r.Stop(server)

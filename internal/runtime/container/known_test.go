@@ -17,3 +17,8 @@ func TestKnownBugARevertLeavesOutAVolumeThatAFailedImageMadeUnderThePreviousRele
 		return nil
 	})
 }
+
+func TestKnownBugARollbacksHookFindsNoEmptyFileWhereAnEntryWasDropped(t *testing.T) {
+	_, hook := newRig(t).servesAnEntry()
+	knownbug.ShowsIf(t, hook(true) == "exit status 1", "it finds one")
+}

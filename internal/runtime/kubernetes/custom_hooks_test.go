@@ -238,3 +238,13 @@ func TestAHooksConfigMapFollowsTheRegistry(t *testing.T) {
 		}
 	}
 }
+
+func TestNoJobStartsBesideAHookThatAnInstallMakesToo(t *testing.T) {
+	o, both := operated{newFake(), t}, "pre-install,pre-upgrade"
+	err := o.runs(step{generation: 1, manifests: []string{customHook(both, "", "one"), hook("migrate", both, "helm.sh/hook-weight: '5'")}}, func() {
+		o.gives(o.objects[theHook], "v1", "Pod", "work", kube.Object{"restartPolicy": "Never"})
+	})
+	if err == nil || o.ran != nil {
+		t.Errorf("got %v, after %v ran", err, o.ran)
+	}
+}

@@ -9,17 +9,23 @@ import (
 	"lodestar/internal/platform/tooltest"
 )
 
-func TestWhereUsersCannotBeMappedOnlyARollbacksHookTakesTheDataFromAnInstance(t *testing.T) {
+// servingUnmapped has an instance named server, whose data is user 1000's, on a file system where users cannot be mapped.
+func servingUnmapped(t *testing.T) (r *rig, data string) {
 	needRoot(t)
-	r := newRig(t)
+	r = newRig(t)
 	if err := unix.Mount("plain", r.Path("data"), "ramfs", 0, "mode=711"); err != nil {
 		tooltest.Lacks(t, "the right to mount: "+err.Error())
 	}
-	defer func() { _ = unix.Unmount(r.Path("data"), unix.MNT_DETACH) }()
-	data := r.Path("data", "web")
+	t.Cleanup(func() { _ = unix.Unmount(r.Path("data"), unix.MNT_DETACH) })
+	data = r.Path("data", "web")
 	r.Start(script("server", `touch $LODESTAR_DATA/served && exec sleep 600`))
 	r.loop.Await(func() bool { return unix.Access(data+"/served", unix.F_OK) == nil })
 	must(0, unix.Chown(data, 1000, 1001))
+	return r, data
+}
+
+func TestWhereUsersCannotBeMappedOnlyARollbacksHookTakesTheDataFromAnInstance(t *testing.T) {
+	r, data := servingUnmapped(t)
 	run := func(id string, isRollback bool) string {
 		started := hook(id, "touch $LODESTAR_DATA/"+id)
 		started.Rollback = isRollback

@@ -45,3 +45,15 @@ func TestTheNextAgentEndsARunThatLostItsAgentAndItsShim(t *testing.T) {
 		t.Error("the next agent has left it running")
 	}
 }
+
+func TestKnownBugARollbacksHookLeavesTheDataWhereUsersCannotBeMapped(t *testing.T) {
+	r, data := servingUnmapped(t)
+	back := hook("hook", `touch $LODESTAR_DATA/new && exec sleep 100`)
+	back.Rollback = true
+	r.Start(back)
+	r.loop.Await(func() bool { return unix.Access(data+"/new", unix.F_OK) == nil })
+	owner := must(ownerOf(data))
+	r.Stop("hook")
+	r.awaitExit("hook")
+	knownbug.ShowsIf(t, owner.uid != 1000, "the serving instance's user has lost the data")
+}

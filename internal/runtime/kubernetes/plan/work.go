@@ -79,7 +79,11 @@ const noticeWait = 5 * time.Second
 // sees it. As with Helm, a rollout does not wait for its last hook to end. A removal does, since it is about to delete what that works on.
 func followCustomHook(p *planner, live kube.Object, event string) error {
 	p.inv.Cleared = slices.DeleteFunc(p.inv.Cleared, live.Ref().Same)
-	if isUnawaited(live) || !isOneOff(live) && !p.isRemoval() {
+	mayCollide := slices.ContainsFunc(p.want.hooks, func(other kube.Object) bool {
+		isWork := runsOnce(other.Ref()) || isCustom(other.Ref()) && isOneOff(other)
+		return isWork && p.inv.willRun(other) && !other.Ref().Same(live.Ref())
+	})
+	if isUnawaited(live) || !p.isRemoval() && !mayCollide && !live.DeletedWhen("hook-succeeded") {
 		return nil
 	}
 	work, err := p.workOf(live)
@@ -87,7 +91,8 @@ func followCustomHook(p *planner, live kube.Object, event string) error {
 	case err != nil:
 		return err
 	case !p.isRemoval():
-		if work.progress == kube.Unreported && p.waited("the work of", live.UID()) < min(noticeWait, p.grace()) {
+		isSilent := work.progress == kube.Unreported && !work.serves && (isOneOff(live) || len(live.Map("status")) == 0)
+		if isSilent && p.waited("the work of", live.UID()) < min(noticeWait, p.grace()) {
 			return errUnnoticed
 		}
 	case work.progress == kube.Failed:
