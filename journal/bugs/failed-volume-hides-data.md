@@ -6,8 +6,8 @@
 
 **Cause.** A failed volume was given back with no look at the volumes within it. Also, one that lay in another failed volume stayed marked as failed while in use; two that came back together overlapped; and a part of a failed volume stayed mounted.
 
-**Fix.** A failed volume that has files at another's path is renamed to `%left-...`, and begins afresh. Only sound volumes count as outer ones. A part goes with its volume. Moving only the overlapping files aside was tried first, and left 6 of 1,500 histories wrong. Now none of 20,000 is.
+**Fix.** What a failed volume has at another's path moves to `%left-...` beside the volumes. Only sound volumes count as outer ones. A part goes with its volume. Renaming the whole failed volume was tried too. It passed 20,000 drawn histories, but on real processes the agent took the missing directory for lost data, and kept the replica down.
 
-**Cost.** What is renamed stays on the disk until a purge.
+**Cost.** What is moved stays on the disk until a purge.
 
 **Test.** `TestDrawnHistoriesOfVolumesHideNoFile`.

@@ -37,7 +37,11 @@ func (h *volumeHistory) start(start agent.Instance, declared []string, fails boo
 	for _, target := range declared {
 		config.Volumes[target] = struct{}{}
 	}
+	before := h.keptVolumes(launch)
 	volumes := must(h.imageVolumes(launch, config, h.root))
+	if after := h.keptVolumes(launch); !slices.Equal(before, after) { // the agent would take that for a loss
+		return fmt.Errorf("the volumes %v have become %v", before, after)
+	}
 	must(0, h.seedVolumes(launch, config, func(look func(string) error) error { return look(h.root) }, volumes, user{}))
 	for _, dir := range drawnPaths {
 		if !slices.ContainsFunc(declared, func(target string) bool { return strings.HasPrefix(dir+"/", target+"/") }) {

@@ -130,24 +130,38 @@ func undoes(start agent.Instance, note string) bool {
 	return start.UndoesFailure || wasPassedOver || start.Reverts && maker == start.Generation
 }
 
-// setAsideFailed comes before an image is given back the volumes that a failed one made. What that left at the path of
-// another volume would hide the app's files, now or later. So such a volume gets a name that none has, and begins afresh.
+// setAsideFailed comes before an image is given back the volumes that a failed one made. What that left at the path of another volume would
+// hide the app's files, now or later, so it moves beside the volumes. The directory itself stays, or the agent would take it for lost.
 func (l *launcher) setAsideFailed(launch process.Launch, config oci.ImageConfig) error {
 	kept := l.keptVolumes(launch)
 	for _, outer := range kept {
-		hides := func(later imageVolume) bool {
-			name, within := strings.CutPrefix(later.target, outer.target+"/")
-			isMounted := !later.hasFailed() || declares(config, later.target)
-			return within && isMounted && (hasFiles(outer.dir, name) || passesLink(outer.dir, name))
-		}
-		if !outer.hasFailed() || !declares(config, outer.target) || !slices.ContainsFunc(kept, hides) {
+		if !outer.hasFailed() || !declares(config, outer.target) {
 			continue
 		}
-		if err := cmp.Or(os.Rename(outer.dir, outer.beside("%left-"+launch.ID+"-")), l.sync(filepath.Dir(outer.dir))); err != nil {
-			return fmt.Errorf("what a failed image left in the volume %s would hide the app's files: %w", outer.target, err)
+		for _, later := range kept {
+			name, within := strings.CutPrefix(later.target, outer.target+"/")
+			if isMounted := !later.hasFailed() || declares(config, later.target); !within || !isMounted {
+				continue
+			}
+			if err := moveOut(outer.dir, name, later.beside("%left-"+launch.ID+"-"+url.PathEscape(outer.target))); err != nil {
+				return fmt.Errorf("what a failed image left in %s would hide the volume %s: %w", outer.dir, later.target, err)
+			}
 		}
 	}
 	return nil
+}
+
+// moveOut takes from a volume the files at a path, or the file or link that is in the way of that.
+func moveOut(volume, name, to string) error {
+	for path.Dir(name) != "." && (passesLink(volume, path.Dir(name)) || !typeOf(volume, path.Dir(name)).IsDir()) {
+		name = path.Dir(name)
+	}
+	if !passesLink(volume, name) && !hasFiles(volume, name) {
+		return nil
+	}
+	return withDirs(volume, path.Dir(name), func(parent *os.File) error {
+		return cmp.Or(unix.Renameat(int(parent.Fd()), path.Base(name), unix.AT_FDCWD, to), parent.Sync())
+	})
 }
 
 // withEarlier adds to an image's volumes the kept ones that would hide no file. A volume that is yet to be made, within a kept one,
