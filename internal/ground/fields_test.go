@@ -84,7 +84,7 @@ func TestEveryFieldOfASubmissionIsIdentifiedAndPromotedAsItsRowSays(t *testing.T
 		} else if g.requestOf(lt.Admin, plain).Content != g.requestOf(lt.Admin, changed(plain)).Content {
 			tells = unchosen
 		}
-		named, refusal := d.Ledger.Reuse(changed(promotion), []string{"a"})
+		named, refusal := d.Reuse(changed(promotion), []string{"a"})
 		promoted := !reflect.DeepEqual(reflect.ValueOf(named).FieldByName(field.Name).Interface(), row.other)
 		if refusal != nil || tells != row.tells || promoted != row.promoted {
 			t.Errorf("%s tells apart %s, and comes with an earlier release: %v; %v", field.Name, tells, promoted, refusal)
