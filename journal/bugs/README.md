@@ -566,6 +566,8 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [Who owned a container's files depended on one file, the machine's past, or another site](one-file-of-nobodys-takes-roots.md)
 - [A machine or a pod got another processor's build](build-chosen-by-its-configuration.md)
 - [A machine that missed a rollback gave the good image the failed one's volume](late-machine-mounts-a-failed-volume.md)
+- [After a failed surge, the log was another instance's](surge-shares-one-log.md)
+- [While 31 error lines kept repeating, no new one was sent](repeats-keep-new-lines-out.md)
 - [A hook took the serving container's data, or found an empty file](hook-disturbs-the-serving-container.md)
 - [A failed image's volume hid the app's data](failed-volume-hides-data.md)
 - [A hotfix started the old image on the new file's volumes](hotfix-takes-the-new-volumes.md)

@@ -17,6 +17,14 @@ type Drainer interface {
 	Drain(id string)
 }
 
+// Preferrer is a Runtime in which instances that run together have logs of their own. Tail reads that of
+// the latest to start, and while an exit is being told, that of the one which has exited.
+type Preferrer interface {
+	Runtime
+	// Prefer makes an instance count as the latest.
+	Prefer(id string)
+}
+
 func (in *instance) stop(drains bool) {
 	if in.stopping {
 		return
@@ -49,6 +57,11 @@ func (s *slot) stepSurge() {
 	if in := s.instance; in != nil && !s.current() && order.Overlaps(in.version, s.Version) && in.version.ID != s.Version.ID {
 		s.setOutgoing(in)
 		s.instance = nil
+	}
+	if in := s.instance; in != nil { // a stand-in may have been reinstated, or a survivor adopted
+		if preferrer, can := as[Preferrer](in.runtime); can {
+			preferrer.Prefer(in.id)
+		}
 	}
 	isProven := s.current() && s.instance.phase == order.Proven
 	if standIn := s.standIn(); standIn != nil && (isProven || s.Purge || !order.Overlaps(standIn.version, s.Version)) {

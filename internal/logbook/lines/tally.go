@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"lodestar/internal/content/digest"
 	"lodestar/internal/logbook"
 	"lodestar/internal/logbook/printed"
 )
@@ -16,6 +17,8 @@ const (
 	burst, newGap = 20, 5 * 60
 	// mostKinds of line are counted at once.
 	mostKinds = 32
+	// mostMuted more are remembered, so that they do not pass for new.
+	mostMuted = 256
 	// Repeats are told after firstWait seconds, and then after twice as long each time, up to longestWait.
 	firstWait, longestWait = 10 * 60, 160 * 60
 	// forgetAfter seconds without it, a line is new again.
@@ -75,7 +78,18 @@ type Tally struct {
 	// Missed is since when output has gone unread, or 0. MissTold is when that was last told.
 	Missed   int64 `cbor:"4,keyasint,omitempty"`
 	MissTold int64 `cbor:"5,keyasint,omitempty"`
+	// Muted have been told, and have given way to newer kinds. They are counted with those that found no room.
+	Muted []Muted `cbor:"6,keyasint,omitempty"`
 }
+
+// Muted is the hash of a kind's shape, and when it was last seen, in Unix seconds.
+type Muted struct {
+	_     struct{} `cbor:",toarray"`
+	Shape digest.Short
+	Seen  int64
+}
+
+func hashOf(match Match) digest.Short { return digest.Of([]byte(logbook.Shape(match.Text))).Short() }
 
 // Kind is the lines of one shape, or with no Text those that found no room. Its Count has yet to be told.
 type Kind struct {
@@ -100,20 +114,49 @@ func (t *Tally) Advance(next []printed.Place) {
 func (t *Tally) Add(matches []Match, now int64) {
 	t.Kinds = slices.DeleteFunc(t.Kinds, func(k Kind) bool { return k.Match.Count == 0 && now-k.Seen > forgetAfter })
 	t.PaidUntil = min(max(t.PaidUntil, now), now+burst*newGap) // the clock may have been put back
+	t.Muted = slices.DeleteFunc(t.Muted, func(m Muted) bool { return now-m.Seen > forgetAfter })
 	for _, match := range matches {
-		if t.find(match) < 0 && match.Text != "" {
-			if len(t.Kinds) < mostKinds && t.PaidUntil+newGap <= now+burst*newGap {
-				t.PaidUntil += newGap
-			} else {
-				match.Text = ""
-			}
+		if t.find(match) < 0 && match.Text != "" && !t.admit(match, now) {
+			match.Text = ""
 		}
-		at := t.find(match)
-		if at < 0 {
-			at, t.Kinds = len(t.Kinds), append(t.Kinds, Kind{})
-		}
-		t.Kinds[at].Match.add(match)
-		t.Kinds[at].Seen = now
+		t.count(match, now)
+	}
+}
+
+func (t *Tally) count(match Match, now int64) {
+	at := t.find(match)
+	if at < 0 {
+		at, t.Kinds = len(t.Kinds), append(t.Kinds, Kind{})
+	}
+	t.Kinds[at].Match.add(match)
+	t.Kinds[at].Seen = now
+}
+
+// admit pays for a new kind, and makes room for it. Otherwise old lines that keep repeating would keep every new one out.
+func (t *Tally) admit(match Match, now int64) bool {
+	hash := hashOf(match)
+	if at := slices.IndexFunc(t.Muted, func(m Muted) bool { return m.Shape == hash }); at >= 0 {
+		t.Muted[at].Seen = now
+		return false
+	}
+	if t.PaidUntil+newGap > now+burst*newGap {
+		return false
+	}
+	t.PaidUntil += newGap
+	if len(t.Kinds) >= mostKinds {
+		t.mute(now)
+	}
+	return true
+}
+
+// mute takes out the kind that has been told most often.
+func (t *Tally) mute(now int64) {
+	told := slices.DeleteFunc(slices.Clone(t.Kinds), func(k Kind) bool { return k.Match.Text == "" })
+	stalest := slices.MaxFunc(told, func(x, y Kind) int { return cmp.Compare(x.Wait, y.Wait) })
+	t.Kinds = slices.DeleteFunc(t.Kinds, func(k Kind) bool { return k == stalest })
+	t.Muted = append(t.Muted[max(0, len(t.Muted)+1-mostMuted):], Muted{Shape: hashOf(stalest.Match), Seen: stalest.Seen})
+	if untold := stalest.Match; untold.Count > 0 {
+		t.count(Match{Count: untold.Count, First: untold.First}, now)
 	}
 }
 

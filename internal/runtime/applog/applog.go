@@ -38,6 +38,9 @@ const (
 	failedSuffix   = ".failed"
 )
 
+// suffixes name all the files of one log.
+var suffixes = []string{failedSuffix, markSuffix, olderSuffix + timesSuffix, olderSuffix, timesSuffix, ""}
+
 // maskedMode marks a file whose writers mask secrets. Release 1.0 masks none, and its logs
 // have 0o600. Unlike a mark beside it, a mode cannot be lost or outlive its file.
 const maskedMode = 0o640
@@ -45,7 +48,7 @@ const maskedMode = 0o640
 // Create returns a new, empty log. The one before it is kept with ".previous" added to its name.
 func Create(path string) (*os.File, error) {
 	err := withLock(path, func() (err error) {
-		for _, part := range []string{failedSuffix, markSuffix, olderSuffix + timesSuffix, olderSuffix, timesSuffix, ""} {
+		for _, part := range suffixes {
 			kept := path + previousSuffix + part
 			err = errors.Join(err, ignoreAbsent(os.Remove(kept)), ignoreAbsent(os.Rename(path+part, kept)))
 		}
@@ -55,6 +58,16 @@ func Create(path string) (*os.File, error) {
 		return nil, err
 	}
 	return open(path)
+}
+
+// Remove deletes a log that has no writer, and the one before it.
+func Remove(path string) error {
+	return withLock(path, func() (err error) {
+		for _, part := range suffixes {
+			err = errors.Join(err, ignoreAbsent(os.Remove(path+previousSuffix+part)), ignoreAbsent(os.Remove(path+part)))
+		}
+		return err
+	})
 }
 
 // MarkFailed notes that a log's writer has ended badly, so that its last words matter after the next start.

@@ -17,6 +17,8 @@ const endsLine = 5 * time.Second
 
 // Reading says what Read is to give.
 type Reading struct {
+	// Beside are other logs of the same directory, which are read first.
+	Beside []string
 	// After is the Next of the last reading. Context is how many bytes before those are wanted too.
 	After   []printed.Place
 	Context int
@@ -28,7 +30,11 @@ type Reading struct {
 // Read gives what a log and the one before it have after some places. It passes over one that is Unmasked.
 func Read(path string, r Reading) (output printed.Output, err error) {
 	err = withLock(path, func() (err error) {
-		for _, log := range []string{path + previousSuffix, path} {
+		var logs []string
+		for _, latest := range append(slices.Clip(r.Beside), path) {
+			logs = append(logs, latest+previousSuffix, latest)
+		}
+		for _, log := range logs {
 			if !Unmasked(log) {
 				err = errors.Join(err, withParts(log, func(p parts, trimmed mark) error { return r.add(&output, log, p, trimmed) }))
 			}

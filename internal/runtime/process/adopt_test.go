@@ -43,8 +43,9 @@ func TestInstancesOutliveTheAgentAndAreAdopted(t *testing.T) {
 			t.Errorf("%s: %+v", id, exit)
 		}
 	}
-	if _, zombie := procs.Find(before[ownID("lives")].Shim); zombie || r.output() != "late\nlate\n" {
-		t.Errorf("its shim is left: %v; it printed %q", zombie, r.output())
+	printed := string(must(os.ReadFile(r.NumberedLog("web", false, 0)))) + string(must(os.ReadFile(r.NumberedLog("web", false, 1))))
+	if _, zombie := procs.Find(before[ownID("lives")].Shim); zombie || printed != "late\nlate\n" {
+		t.Errorf("its shim is left: %v; they printed %q", zombie, printed)
 	}
 }
 

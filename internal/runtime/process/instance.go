@@ -40,6 +40,8 @@ type instance struct {
 	killAt time.Time
 	// joinsServer is set if another instance of the app was running when this one was to start.
 	joinsServer bool
+	// keptLogs are those of its app that its start leaves.
+	keptLogs []int
 	// views are open while a hook or a successor of another user is being started.
 	views views
 	// cores are those that it is bound to, if its spec limits them.
@@ -105,7 +107,7 @@ func (in *instance) start() error {
 	}
 	in.StopSignal, in.request = plan.Signal, plan.Request
 	in.request.Mask, in.request.Mark, in.request.IsWork = launch.Mask(), in.mark(), launch.Hook
-	in.request.Log, in.request.Outcome, in.request.Grace = r.LogPath(launch.App, launch.Hook), in.outcomePath(), launch.Spec.Stop.Period()
+	in.request.Log, in.request.Outcome, in.request.Grace = in.logPath(), in.outcomePath(), launch.Spec.Stop.Period()
 	in.request.Memory = int64(launch.Spec.Resources.Memory)
 	if in.request.Memory != 0 {
 		in.Cgroup = cgroup.Of(launch.ID)
@@ -189,7 +191,7 @@ func (in *instance) provide(plan Plan) error {
 	if err := errors.Join(in.save(), os.MkdirAll(run, 0o711), os.Chmod(run, 0o711), in.takeData(plan), in.provideOutbox()); err != nil {
 		return err
 	}
-	log, err := r.CreateLog(in.Instance.App, in.Instance.Hook)
+	log, err := r.CreateNumberedLog(in.Instance.App, in.Instance.Hook, in.Log, in.keptLogs)
 	if err != nil {
 		return err
 	}
@@ -198,14 +200,14 @@ func (in *instance) provide(plan Plan) error {
 
 // markFailed has the instance's last words shown with the next one's log.
 func (in *instance) markFailed() {
-	in.runtime.Warn("cannot mark a log", applog.MarkFailed(in.runtime.LogPath(in.Instance.App, in.Instance.Hook)))
+	in.runtime.Warn("cannot mark a log", applog.MarkFailed(in.logPath()))
 }
 
 // cleanUp follows the end of the processes.
 func (in *instance) cleanUp() {
 	r, id := in.runtime, in.Instance.ID
 	if in.adopted { // release 2.0 may have started it, and the secrets go with the record
-		r.Warn("cannot mask a log", applog.Remask(r.LogPath(in.Instance.App, in.Instance.Hook), in.Instance.Mask()))
+		r.Warn("cannot mask a log", applog.Remask(in.logPath(), in.Instance.Mask()))
 	}
 	r.Warn("cannot give an app its data back", in.returnData())
 	r.Warn("cannot clean up after an instance", errors.Join(r.launcher.Clean(id), in.Cgroup.Remove(), in.CPUGroup.Remove(), r.cleanRun(id)))
@@ -248,7 +250,7 @@ func (in *instance) attend() (exited bool) {
 	context.AfterFunc(alive, func() { in.handle.Close() })
 	if in.Shim == 0 {
 		helpers.Go(func() {
-			applog.Bound(alive, r.LogPath(in.Instance.App, in.Instance.Hook), func(err error) { r.Warn("cannot bound a log", err) })
+			applog.Bound(alive, in.logPath(), func(err error) { r.Warn("cannot bound a log", err) })
 		})
 	}
 	if in.adopted {

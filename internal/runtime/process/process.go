@@ -132,6 +132,7 @@ func (r *Runtime) Start(started agent.Instance) {
 			in.Beside = other.Instance.ID
 		}
 	}
+	r.chooseLog(in)
 	r.supervise(in)
 }
 
@@ -158,6 +159,7 @@ func (r *Runtime) Precheck(app string, release digest.Sum) {
 func (r *Runtime) emit(event agent.Event) {
 	r.config.Loop.Post(func() {
 		if event.Exited {
+			defer r.showLastWords(event.ID)()
 			delete(r.live, event.ID)
 		} else if in := r.live[event.ID]; in != nil {
 			in.healthy = event.Healthy

@@ -48,6 +48,8 @@ type record struct {
 	CPUGroup cgroup.Dir        `cbor:"15,keyasint,omitempty"`
 	// Beside is the container that still served when this one began, in a surge.
 	Beside string `cbor:"16,keyasint,omitempty"`
+	// Log is the number of the one that it writes.
+	Log int `cbor:"17,keyasint,omitempty"`
 	// Sum has the highest key, so it ends the file. It covers all the bytes
 	// before it, a later program's fields too. Release 1.0 writes none.
 	Sum []byte `cbor:"255,keyasint,omitempty"`

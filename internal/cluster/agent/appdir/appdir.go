@@ -7,7 +7,7 @@
 //	DIR/services/APP    an app's addresses, in LODESTAR_SERVICES
 //	DIR/spread/APP      there if those are of instances that stand in for each other
 //	DIR/senders/APP     every address of their machines
-//	DIR/logs/APP/       instance.log and hook.log
+//	DIR/logs/APP/       instance.log and hook.log, and since a surge instance-N.log
 //	DIR/tmp/ID          a process's TMPDIR
 //	DIR/users/UID       a link to the name of the app that runs as that user
 //	OWN/releases/ID     what the runtime made of a release; ID.APP is one app's copy
@@ -34,19 +34,15 @@ import (
 	"lodestar/internal/cluster/agent"
 	"lodestar/internal/content/digest"
 	"lodestar/internal/content/release"
-	"lodestar/internal/logbook/printed"
 	"lodestar/internal/platform/disk/ballast"
 	"lodestar/internal/platform/disk/files"
 	"lodestar/internal/platform/loop"
-	"lodestar/internal/runtime/applog"
 )
 
 const ballastSize = 1 << 20
 
 // notable is how long laying a release out, or checking it, must take to be logged.
 const notable = 50 * time.Millisecond
-
-const withheld = "lodestar: this log stays on its machine, since an earlier version wrote it and did not mask secrets\n"
 
 // Install readies a release in dir, and checks it. It is called off the loop.
 type Install func(release digest.Sum, dir string) error
@@ -69,7 +65,9 @@ type Tree struct {
 	preparing map[string][]func(error)
 	// adopted has the logs of the instances that outlived an earlier agent.
 	adopted map[string]bool
-	seals   seals
+	// shown has the number of the log that Tail reads for each app.
+	shown map[string]int
+	seals seals
 	// spares has a release.Laid for each directory whose install has been given one.
 	spares sync.Map
 }
@@ -106,6 +104,7 @@ func open(s *Tree) (*Tree, error) {
 	if err != nil {
 		return nil, err
 	}
+	s.shown = s.latestLogs()
 	s.ballast = ballast.At(s.Own("ballast"), ballastSize)
 	trash, _ := os.ReadDir(s.Own("trash")) // it only costs space
 	for _, entry := range trash {
@@ -146,22 +145,6 @@ func (s *Tree) Installed(yield func(id digest.Sum, dir string) bool) {
 	}
 }
 
-// LogPath names the log of an app's latest instance, or latest hook.
-func (s *Tree) LogPath(app string, hook bool) string {
-	if hook {
-		return s.Path("logs", app, "hook.log")
-	}
-	return s.Path("logs", app, "instance.log")
-}
-
-// CreateLog starts that log afresh.
-func (s *Tree) CreateLog(app string, hook bool) (*os.File, error) {
-	if err := os.MkdirAll(s.Path("logs", app), 0o700); err != nil {
-		return nil, err
-	}
-	return applog.Create(s.LogPath(app, hook))
-}
-
 // Prepare implements agent.Runtime. A check that is under way may have passed a
 // file that has changed since, so whoever asks meanwhile waits for the next.
 func (s *Tree) Prepare(app string, id digest.Sum, done func(error)) {
@@ -193,53 +176,6 @@ func (s *Tree) prepare(app string, id digest.Sum, dir string) {
 			done(err)
 		}
 	})
-}
-
-// AdoptLog lets Tail read a survivor's log even if that is unmasked, since the agent has its secrets.
-func (s *Tree) AdoptLog(app string, hook bool) { s.adopted[s.LogPath(app, hook)] = true }
-
-// Tail implements agent.Runtime.
-func (s *Tree) Tail(app string, hook bool, limit int, done func(tail []byte, dropped int64)) {
-	var tail []byte
-	var dropped int64
-	path := s.LogPath(app, hook)
-	adopted := s.adopted[path]
-	s.loop.Go(func() {
-		if !adopted && applog.Unmasked(path) {
-			tail = []byte(withheld[:min(limit, len(withheld))])
-			return
-		}
-		var err error
-		tail, dropped, err = applog.Tail(path, limit)
-		s.Warn("cannot read a log", err)
-	}, func() { done(tail, dropped) })
-}
-
-// Output implements agent.Printer.
-func (s *Tree) Output(app string, hook bool, after []printed.Place, context int, done func(printed.Output)) {
-	var output printed.Output
-	speed := s.loop.Speed()
-	s.loop.Go(func() {
-		var err error
-		output, err = applog.Read(s.LogPath(app, hook), applog.Reading{After: after, Context: context, Now: time.Now(), Speed: speed})
-		if err != nil {
-			s.Warn("cannot read a log", err)
-			output = printed.Output{}
-		}
-	}, func() { done(output) })
-}
-
-// TailOfFailure implements agent.FailureKeeper.
-func (s *Tree) TailOfFailure(app string, hook bool, limit int, done func(tail []byte, dropped int64)) {
-	var tail []byte
-	var dropped int64
-	s.loop.Go(func() {
-		if path, failed := applog.FailedBefore(s.LogPath(app, hook)); failed && !applog.Unmasked(path) {
-			var err error
-			tail, dropped, err = applog.Tail(path, limit)
-			s.Warn("cannot read a log", err)
-		}
-	}, func() { done(tail, dropped) })
 }
 
 // Purge implements agent.Runtime.
