@@ -32,6 +32,9 @@ func (c *Controller) advance(a *tracked, r *app.Record, intent message.Intent) {
 	if len(r.Replaced) > 0 && failing && app.Scheduled(r.Replaced[0].Version) { // the job before it is the better stopgap
 		r.Replaced[0].Settled = false
 	}
+	if len(r.Replaced) > 0 && !r.Replaced[0].Settled && awaitedUsers(c, a.Name, r.Replaced[0].Version) {
+		r.Replaced = r.Replaced[1:]
+	}
 	r.InheritHold(&before)
 	r.NotePairing(&before, func() map[string]digest.Sum { return c.releasesInUse(a.Name) })
 	c.bind(r)

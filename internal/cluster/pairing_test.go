@@ -272,3 +272,20 @@ func TestEarlierCodeWaitsRatherThanStartOnALaterCommitsFiles(t *testing.T) {
 	s.Run(time.Hour)
 	equal(t, "the code, and its models", s.running()+" "+s.models(), "old old old m1 m1 m1")
 }
+
+func TestAClusterChoosesNoFilesThatOnlyWaitedForAUserOnHold(t *testing.T) {
+	t.Parallel()
+	s := withModel(t, intent(1, "m1"))
+	s.holdWeb("in use")
+	for generation := uint64(2); generation <= 3; generation++ {
+		s.deploy(filesOf(model, generation, fmt.Sprint("m", generation)))
+		s.Run(10 * time.Minute)
+	}
+	s.send(message.Intent{App: model, Generation: 4, Rollback: true, LastGood: true, Cancels: true, Undoes: 3})
+	s.Run(10 * time.Minute)
+	s.holdWeb("")
+	s.Run(time.Hour)
+	equal(t, "the models", s.models(), "m1 m1 m1")
+	equal(t, "what it returns to", s.statusOf(model).Release, filesOf(model, 1, "m1").Release.Short())
+	equal(t, "its state", s.statusOf(model).State, message.Running)
+}

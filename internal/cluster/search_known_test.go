@@ -35,6 +35,7 @@ func TestHistoriesThatOnceWentBackWrongly(t *testing.T) {
 		"deep: probation contact last-good deploy cancel", "deep: remove paused last-good",
 		"wide: deploy deliver rollback broken", "wide: hotfix probation words", "wide: hotfix-probation words last-good",
 		"wide: staged hotfix words deliver rollback", "wide: probation contact staged staged cancel",
+		"wide: broken deploy deliver rollback-hotfix words", "calendar: freeze-soon deploy deploy rollback", "calendar: freeze deploy deploy lift rollback",
 		"slow: probation deliver deploy deploy rollback-hotfix words", "hooks: probation", "hooks: staged deploy deliver rollback",
 	} {
 		if err := judgeHistory(t, history); err != nil {

@@ -42,6 +42,17 @@ func (c *Controller) releasesInUse(files string) map[string]digest.Sum {
 	return releases
 }
 
+// awaitedUsers reports whether a version is of Files whose users the crew all holds, and that none was given. Those have not run.
+func awaitedUsers(c *Controller, name string, files *order.Version) bool {
+	if !app.IsFiles(files) {
+		return false
+	}
+	users := slices.DeleteFunc(slices.Clone(c.sorted), func(user *tracked) bool { return !slices.Contains(usesOf(user.Record.Target()), name) })
+	return len(users) > 0 && !slices.ContainsFunc(users, func(user *tracked) bool {
+		return !c.controls.holds(user.Name) || user.Record.Target().Spec.Used[name] == files.Release
+	})
+}
+
 // withholder gives some Files of which the site has none that a waiting intent's code goes with, or nil.
 func (c *Controller) withholder(intent message.Intent) *tracked {
 	user := c.apps[intent.App].Record

@@ -846,6 +846,7 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [After lost disks, another release or other settings came back](another-release-returns-after-lost-disks.md)
 - [A deployer could bring back a privileged release](chosen-return-needs-no-rights.md)
 - [A cancelled `--break-freeze` let a migration or a purge into the freeze](cancelled-deploy-breaks-a-freeze.md)
+- [A rollback went forward to a release that had only waited](rollback-starts-what-only-waited.md)
 - [A cancellation drops a `--to last-good` that has yet to begin](cancellation-drops-a-waiting-last-good.md)
 - [One fast clock lost every site's samples, and `events` left things out in silence](logbook-under-a-fast-clock-or-at-its-limits.md)
 - [`wait` never ended behind a proxy that buffers, and paging went round for ever](wait-behind-a-buffering-proxy.md)

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"slices"
 
 	"lodestar/api"
@@ -16,10 +17,29 @@ func noteBar(u *update, pair *Pair, step *Step) {
 	if !waits && pair.Reported().Generation != step.Generation {
 		return
 	}
-	if barred := slices.Contains([]message.Reason{message.ForFreeze, message.ForWindow, message.ForCrew, message.ForGroup}, reason); barred != step.Barred {
+	barred := slices.Contains([]message.Reason{message.ForFreeze, message.ForWindow, message.ForCrew, message.ForGroup}, reason)
+	barred = barred || !step.Settled() && userIsOnHold(u.Ledger, pair, *step)
+	if barred != step.Barred {
 		step.Barred = barred
 		u.saveStep(pair, *step)
 	}
+}
+
+// userIsOnHold reports whether a step brings Files that the crew keeps from an app. They begin all the same, but wait for that.
+func userIsOnHold(l *Ledger, pair *Pair, step Step) bool {
+	for name := range step.Commits {
+		if other := l.Pair(pair.Cluster, name); other != nil && reportedOf(other).Hold != "" {
+			return l.bringsFiles(pair.App, step)
+		}
+	}
+	return false
+}
+
+// calendarOf is what a step had to fit into, and its work. That has the freezes which have been lifted, or have long ended.
+func calendarOf(l *Ledger, pair *Pair, step Step, keepsWindow bool) (message.Calendar, message.Work) {
+	app := l.OriginOf(pair.Cluster, pair.App, step).SpecOn(pair.Cluster)
+	app.Rollout.Window = windowOf(l, pair, step, app)
+	return message.Calendar{Freezes: slices.Concat(pair.site.thawed, pair.site.Calendar().Freezes)}, workOf(l, pair, step, app, keepsWindow)
 }
 
 func (p *Pair) reportedWait(step Step) (reason message.Reason, waits bool) {
@@ -37,7 +57,7 @@ func mayWait(l *Ledger, pair *Pair, step Step, now int64) bool {
 		return false
 	}
 	onHold := pair.Reported().Hold != "" || pair.site.Report.Hold != ""
-	if step.Barred || onHold && !step.Settled() {
+	if step.Barred || onHold && !step.Settled() || userIsOnHold(l, pair, step) {
 		return true
 	}
 	origin := l.OriginOf(pair.Cluster, pair.App, step)
@@ -46,8 +66,15 @@ func mayWait(l *Ledger, pair *Pair, step Step, now int64) bool {
 			return true
 		}
 	}
-	frozen := slices.ContainsFunc(pair.site.Calendar().Freezes, func(f message.Freeze) bool { return f.From <= now && step.Saved < f.Until })
-	return !pair.PassesCalendar(step) && (frozen || origin.SpecOn(pair.Cluster).Rollout.Window.Cron != "")
+	if step.Settled() {
+		now = min(now, max(step.Saved, step.Outcome.Time))
+	}
+	calendar, work := calendarOf(l, pair, step, true)
+	frozen := slices.ContainsFunc(calendar.Freezes, func(f message.Freeze) bool {
+		overlaps := f.From <= min(now, f.Until)+int64((work.Length+message.FreezeMargin).Seconds()) && step.Saved <= f.Until
+		return overlaps && (f.From <= now || l.CalendarEdit(f.ID).Saved <= now)
+	})
+	return !pair.PassesCalendar(step) && (frozen || work.Window.Cron != "")
 }
 
 // untimely reports whether a freeze or its window has kept a step from beginning all the while until some time.
@@ -56,18 +83,30 @@ func (l *Ledger) untimely(pair *Pair, step Step, until int64) bool {
 	if began || pair.PassesCalendar(step) {
 		return false
 	}
-	from, calendar := max(step.Saved, step.NotBefore), pair.site.Calendar()
+	from := max(step.Saved, step.NotBefore)
+	calendar, work := calendarOf(l, pair, step, step.Action == api.Deploy || step.Resumes)
 	if _, waits := pair.reportedWait(step); waits {
 		from = max(from, pair.site.Moment.Observed)
 	} else if step.Barred {
 		from = max(from, step.Outcome.Time)
-	} else { // it races a freeze that was saved later
-		calendar.Freezes = slices.DeleteFunc(slices.Clone(calendar.Freezes), func(f message.Freeze) bool { return l.CalendarEdit(f.ID).Saved > from })
+	} else {
+		calendar = outrunning(l, calendar, from, work)
 	}
-	cluster, _ := l.fleet.Cluster(pair.Cluster)
-	work := message.WorkOf(l.OriginOf(pair.Cluster, pair.App, step).SpecOn(pair.Cluster), cluster.Machines, step.Action == api.Deploy || step.Resumes)
 	begins, _ := calendar.Admits(api.Unix(from), work, 0)
 	return begins.Unix() > max(from, until)
+}
+
+// outrunning has the freezes that are sure to reach a cluster before some work, which is free from some time on, begins.
+// It races one that was saved later, unless an earlier freeze held it until then.
+func outrunning(l *Ledger, all message.Calendar, from int64, work message.Work) (sure message.Calendar) {
+	slices.SortFunc(all.Freezes, func(a, b message.Freeze) int { return cmp.Compare(a.ID, b.ID) })
+	for _, freeze := range all.Freezes {
+		held, _ := sure.Admits(api.Unix(from), message.Work{Length: work.Length}, 0)
+		if freeze.Until > from && l.CalendarEdit(freeze.ID).Saved <= held.Unix() {
+			sure.Freezes = append(sure.Freezes, freeze)
+		}
+	}
+	return sure
 }
 
 // newestWaits reports whether no generation of the pair's latest submission can have begun.

@@ -50,7 +50,9 @@ func (l *Ledger) caches(stale func(key string) bool) []cache {
 			replace(l.apps, name, app, func(next, last *App) { next.clusters = orEmpty(last.clusters) })
 		})},
 		{sitePrefix, many(func(name string, site *Site) {
-			replace(l.sites, name, site, func(next, last *Site) { next.pairs, next.frozen = orEmpty(last.pairs), last.frozen })
+			replace(l.sites, name, site, func(next, last *Site) {
+				next.pairs, next.frozen, next.thawed = orEmpty(last.pairs), last.frozen, last.thawed
+			})
 		})},
 		{calendarPrefix, few(l.takeCalendar)},
 		{pairPrefix, many(func(name string, pair *Pair) { l.takePair(name, pair, stale) })},

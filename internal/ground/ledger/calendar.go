@@ -39,10 +39,33 @@ func (l *Ledger) CalendarEdit(version uint64) CalendarEdit {
 
 func (l *Ledger) takeCalendar(cluster string, data []byte) {
 	if site := l.sites[cluster]; site != nil {
-		site.frozen = (message.Calendar{})
+		var stored storedCalendar
 		if data != nil {
-			site.frozen = read[message.Calendar](data)
+			stored = read[storedCalendar](data)
 		}
+		site.frozen, site.thawed = stored.Calendar, stored.Thawed
+	}
+}
+
+// storedCalendar is a cluster's, with the freezes that have left it. Those may have kept deploys waiting.
+type storedCalendar struct {
+	message.Calendar
+	// Thawed is oldest first. A freeze that was lifted ends there.
+	Thawed []message.Freeze `cbor:"940,keyasint,omitempty"`
+}
+
+// thaw adds those that an edit at some time takes out of a site's calendar. Past the bound, the oldest two become one.
+func (c *storedCalendar) thaw(site *Site, now int64) {
+	c.Thawed = slices.Clone(site.thawed)
+	for _, freeze := range site.Calendar().Freezes {
+		if !c.Has(freeze.ID) {
+			freeze.Until = min(freeze.Until, now)
+			c.Thawed = append(c.Thawed, freeze)
+		}
+	}
+	for ; len(c.Thawed) > mostFreezes; c.Thawed = c.Thawed[1:] {
+		first, second := c.Thawed[0], &c.Thawed[1]
+		second.From, second.Until = min(first.From, second.From), max(first.Until, second.Until)
 	}
 }
 
@@ -88,8 +111,11 @@ func (u *update) freeze() (Result, api.AuditEntry) {
 	u.put(freezePrefix+newestFirst(version), edit)
 	for _, cluster := range edit.Clusters {
 		site := u.sites[cluster]
-		site.frozen = message.Calendar{Version: version, Freezes: edit.applyTo(site.Calendar().Since(u.Time - freezeMemory).Freezes), Lost: u.lostFreezes(site)}
-		u.put(calendarPrefix+cluster, site.frozen)
+		var stored storedCalendar
+		stored.Calendar = message.Calendar{Version: version, Freezes: edit.applyTo(site.Calendar().Since(u.Time - freezeMemory).Freezes), Lost: u.lostFreezes(site)}
+		stored.thaw(site, u.Time)
+		site.frozen, site.thawed = stored.Calendar, stored.Thawed
+		u.put(calendarPrefix+cluster, stored)
 		u.note(Change{Cluster: cluster})
 	}
 	entry.Detail = edit.String()
@@ -187,18 +213,42 @@ func (p *Pair) PassesCalendar(step Step) bool {
 // WorkOf is what a step, which runs some spec, must fit into its cluster's calendar. It is false if no calendar can hold the step.
 func (l *Ledger) WorkOf(pair *Pair, step Step, app spec.App) (work message.Work, mayWait bool) {
 	mayBeFrozen := len(pair.site.frozen.Freezes)+len(pair.site.Report.Calendar.Freezes) > 0
+	app.Rollout.Window = windowOf(l, pair, step, app)
 	if !mayBeFrozen && app.Rollout.Window.Cron == "" || pair.Begun(step) || pair.PassesCalendar(step) {
 		return work, false
 	}
+	return workOf(l, pair, step, app, step.Action == api.Deploy || step.Resumes && step.Origin > pair.Reported().Generation), true
+}
+
+// windowOf is the one that a step, which runs some spec, keeps to. Files keep to that of a service which they would restart.
+func windowOf(l *Ledger, pair *Pair, step Step, app spec.App) spec.Window {
+	if !app.IsFiles() {
+		return app.Rollout.Window
+	}
+	for _, name := range slices.Sorted(maps.Keys(step.Commits)) {
+		user := l.Pair(pair.Cluster, name)
+		if user == nil || step.Ties.Group[name] != 0 && !user.Begun(user.Newest()) { // it gets them with its new code
+			continue
+		}
+		running, _ := l.reportedRunning(user)
+		if code := l.OriginOf(pair.Cluster, name, running).SpecOn(pair.Cluster); !code.Job && code.Rollout.Window.Cron != "" && slices.Contains(code.Uses, pair.App) {
+			return code.Rollout.Window
+		}
+	}
+	return spec.Window{}
+}
+
+// workOf has the rest of the step's group too.
+func workOf(l *Ledger, pair *Pair, step Step, app spec.App, keepsWindow bool) message.Work {
 	cluster, _ := l.fleet.Cluster(pair.Cluster)
-	work = message.WorkOf(app, cluster.Machines, step.Action == api.Deploy || step.Resumes && step.Origin > pair.Reported().Generation)
+	work := message.WorkOf(app, cluster.Machines, keepsWindow)
 	for name := range step.Ties.Group {
 		// One that the step awaits is over by the time that it could begin.
 		if other := l.Pair(pair.Cluster, name); other != nil && step.Ties.Awaits[name] == 0 && !other.Begun(other.Newest()) {
 			work.Length += l.OriginOf(pair.Cluster, name, other.Newest()).SpecOn(pair.Cluster).RolloutTime(cluster.Machines)
 		}
 	}
-	return work, true
+	return work
 }
 
 // CheckCalendars refuses a submission that breaks a freeze without the permission, that

@@ -221,11 +221,15 @@ func (c choice) lastGood() (way wayBack, named bool, refusal *api.Error) {
 func (c choice) steps() iter.Seq2[Step, bool] {
 	return func(yield func(Step, bool) bool) {
 		var unnamed []Step
+		var undone []uint64
 		for step := range c.ledger.past(c.pair) {
-			if !yield(step, step.LastGood && !step.ChangesSettings() || slices.ContainsFunc(unnamed, step.takenBackBy)) {
+			chosen := step.LastGood && !step.ChangesSettings()
+			if !yield(step, chosen || slices.Contains(undone, step.Generation) || slices.ContainsFunc(unnamed, step.takenBackBy)) {
 				return
 			}
-			if step.LastGood && step.retreats() {
+			if chosen && step.Hotfix != nil {
+				undone = append(undone, step.Hotfix.Undone...)
+			} else if chosen {
 				unnamed = append(unnamed, step)
 			}
 		}

@@ -61,6 +61,8 @@ type Site struct {
 
 	// frozen is the calendar as operators last changed it. It is stored apart, so that a freeze of every site rewrites no report.
 	frozen message.Calendar
+	// thawed is as in storedCalendar.
+	thawed []message.Freeze
 	pairs  map[string]*Pair
 }
 
