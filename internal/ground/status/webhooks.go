@@ -58,7 +58,12 @@ func (v View) unmatched(filter api.AlertFilter) (patterns []string) {
 
 func (v View) webhookAlerts() (alerts []api.Alert) {
 	for _, hook := range v.Ledger.Webhooks() {
-		if hook.Failure != "" {
+		if _, err := v.OpenWebhook(hook); err != nil {
+			alerts = append(alerts, api.Alert{
+				Kind: api.WebhookFailing, Subject: "webhook " + hook.ID, Since: v.now,
+				Message: hook.Host + " gets no alerts, since this replica lacks the key that its address is sealed to; approve any key that `lodestar keys ground` shows as pending, or else remove the webhook and add it again",
+			})
+		} else if hook.Failure != "" {
 			trouble := "takes no alerts, so they are kept for it"
 			for oldest := range v.Ledger.Events(hook) {
 				if oldest.Passed {

@@ -12,11 +12,12 @@ import (
 
 	"lodestar/internal/platform/lan"
 	"lodestar/internal/platform/replica"
+	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/signing"
 	"lodestar/internal/protocol/wire"
 )
 
-// Join makes a node's own key, and writes its directory. It keeps any data there, and edits to node.yaml.
+// Join makes a node's own key, and writes its directory. It keeps any data there, edits to node.yaml, and what the node had of its site's keys.
 // name may be empty. founding lets a controller found its site's group.
 func (t Ticket) Join(node Node, name string, founding bool) (signing.Key, error) {
 	if err := errors.Join(os.MkdirAll(node.Dir, 0o700), os.MkdirAll(node.Data, 0o755)); err != nil {
@@ -29,6 +30,7 @@ func (t Ticket) Join(node Node, name string, founding bool) (signing.Key, error)
 	common, _ := wire.Decode[Common](t.Kit.Common) // the file has a checksum
 	secrets := Secrets{Owner: t.Owner(node), MetricsToken: common.MetricsToken, Joined: &Joined{Origin: t.Site().Origin(), Issuers: t.Issuers}}
 	secrets.Site, secrets.Joined.Own = t.Secret.Join(rand.Reader, kind, cmp.Or(name, node.usualName()), strings.Fields(node.places())...)
+	t.inherit(node, &secrets)
 	// One that the node has kept is no older than the ticket's, unless that was made since.
 	if kept, err := ReadCharter(node.Dir); node.Role != Agent && (err != nil || kept.Charter.Version <= t.Kit.Charter.Version) {
 		if err := charterFile.write(node.Dir, CharterFile{Charter: t.Kit.Charter}); err != nil {
@@ -45,6 +47,26 @@ func (t Ticket) Join(node Node, name string, founding bool) (signing.Key, error)
 	}
 	// The keys come last, so a directory that has them is whole.
 	return secrets.Joined.Own.Keys[0].Public(), secretsFile.write(node.Dir, secrets)
+}
+
+// inherit carries over what the node that was here knew: the revocations that it had heard, and the keys
+// to the site's secrets. The site may not have heard of this ticket, and then has handed it none of those.
+func (t Ticket) inherit(node Node, next *Secrets) {
+	before, err := node.Credentials()
+	if err != nil || before.Owner.Fleet != next.Owner.Fleet || before.Owner.Node != next.Owner.Node {
+		return
+	}
+	own := before.OwnFile.Own
+	next.Joined.Own.Statements = signing.Union(next.Joined.Own.Statements, own.Statements)
+	if before.Site.Node == 0 || next.Site.Node == 0 {
+		return
+	}
+	var kept []message.Charter
+	if file, err := ReadCharter(node.Dir); err == nil {
+		kept = append(kept, file.Charter)
+	}
+	own.Statements = next.Joined.Own.Statements
+	next.Site = next.Site.Inheriting(before.Site, own, t.Kit.Charter, kept...)
 }
 
 // Owner is a node's that joins with the ticket.

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"reflect"
 	"strings"
+	"slices"
 	"testing"
 	"time"
 
@@ -74,6 +75,36 @@ func TestOnlyATicketThatFoundsAClusterOfTheTopLevelIsKeptFromThePreviousRelease(
 		}
 		if kept := !strings.Contains(string(ticket.Text()), "Format: 1\n"); kept != c.kept || must(config.ReadTicket(path)).Founds != c.founds {
 			t.Errorf("%+v: it is written as\n%s", c, ticket.Text())
+		}
+	}
+}
+
+func TestANodeThatJoinsAgainKeepsItsSitesKeysAndRevocations(t *testing.T) {
+	root, first, unheard, third := keys.SeededAuthority(1), newTicket(), newTicket(), newTicket()
+	for _, ticket := range []*config.Ticket{&first, &unheard, &third} {
+		at := slices.IndexFunc(ticket.Kit.Charter.Members, func(m message.Member) bool { return m.Node == 3 })
+		ticket.Kit.Charter.Members[at].Keys = must(first.Secret.SiteKeys())
+	}
+	ground := keys.NewRing(root.Private(spec.Site{Node: first.Kit.Charter.Ground().Node}), first.Kit.Charter)
+	sealed, node := must(ground.Seal(3, "label", []byte("value"))), first.Node(config.Controller, 0, t.TempDir())
+	must(first.Join(node, "", false))
+	revocation := root.State(signing.Claim{Keys: &signing.KeyChange{Fleet: root.Public(), Site: 3, Machines: []signing.Key{{1}}}})
+	file := must(node.Credentials()).OwnFile
+	file.Own.Statements = append(file.Own.Statements, revocation)
+	must(0, node.KeepOwn(file))
+	for _, ticket := range []config.Ticket{unheard, third} {
+		must(ticket.Join(node, "", false))
+		kept := must(node.Credentials())
+		ring := keys.OpenRing(kept.Site, ticket.Kit.Charter, keys.Keeping{Own: kept.OwnFile.Own})
+		if _, err := ring.Unseal("label", sealed); err != nil {
+			t.Error(err)
+		}
+		theirs, _ := ground.LinkKey(3)
+		if own, has := ring.LinkKey(ticket.Kit.Charter.Ground().Node); !has || own != theirs {
+			t.Error("it has lost the key of its hop")
+		}
+		if !slices.ContainsFunc(kept.OwnFile.Own.Statements, revocation.Is) {
+			t.Error("it has forgotten a revocation")
 		}
 	}
 }

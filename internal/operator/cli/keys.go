@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"lodestar/api"
+	"lodestar/internal/protocol/keys"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/signing"
 	"lodestar/internal/protocol/wire"
@@ -147,6 +148,8 @@ func keyRequest(statements []signing.Statement, dryRun bool) api.KeyChange {
 type keyDraft struct {
 	claims   []signing.Claim
 	warnings []string
+	// byRoot, if set, gives further claims that take the root's own secret.
+	byRoot func(keys.Authority) []signing.Claim
 }
 
 // keyChange is a command that has the ground take up some statements.
@@ -167,6 +170,9 @@ func keyChange(term *terminal, command *cobra.Command, whose string, draft func(
 			return err
 		}
 		defer signer.Close()
+		if drafted.byRoot != nil && signer.root != nil {
+			drafted.claims = append(drafted.claims, drafted.byRoot(*signer.root)...)
+		}
 		statements := make([]signing.Statement, len(drafted.claims))
 		for i, claim := range drafted.claims {
 			if statements[i], err = signing.Sign(signer.Signer, claim); err != nil {

@@ -48,9 +48,27 @@ func (c *siteChange) draft(ctx context.Context, client *api.Client, query api.Ke
 				draft.warnings = append(draft.warnings, fmt.Sprintf("%s: %s, stays good; revoke it too if you do not know it", site.Site, grant.Describe()))
 			}
 		}
+		if site.roll.Ground && !ends {
+			draft.byRoot = func(root keys.Authority) []signing.Claim { return handBack(root, site.roll, change.Grants) }
+		}
 		draft.claims = append(draft.claims, signing.Claim{Keys: &change})
 	}
 	return draft, nil
+}
+
+// handBack gives the replicas that are approved the ground's earlier keys, to which its webhooks are sealed.
+func handBack(root keys.Authority, ground signing.Roll, approved []signing.Grant) []signing.Claim {
+	var members []signing.Key
+	for _, grant := range approved {
+		if grant.Kind == signing.Member {
+			members = append(members, grant.Key)
+		}
+	}
+	handed, holds := root.HandBack(ground, members)
+	if !holds || len(members) == 0 {
+		return nil
+	}
+	return []signing.Claim{{SiteKey: &handed}}
 }
 
 func newRotate(term *terminal) *cobra.Command {

@@ -15,6 +15,7 @@ import (
 
 	"lodestar/internal/node/config"
 	"lodestar/internal/platform/exit"
+	"lodestar/internal/protocol/keys"
 	"lodestar/internal/protocol/signing"
 )
 
@@ -45,6 +46,8 @@ func (k signingKey) sign(claim signing.Claim) (signing.Statement, error) {
 type openKey struct {
 	ssh.Signer
 	io.Closer
+	// root is set if this is the fleet's authority.key.
+	root *keys.Authority
 }
 
 func (k signingKey) open() (openKey, error) {
@@ -57,11 +60,11 @@ func (k signingKey) open() (openKey, error) {
 	}
 	if bytes.Contains(text, []byte("BEGIN LODESTAR")) {
 		authority, err := config.ReadAuthority(k.path())
-		return openKey{authority.Signer(), io.NopCloser(nil)}, err
+		return openKey{authority.Signer(), io.NopCloser(nil), &authority}, err
 	}
 	private, err := ssh.ParsePrivateKey(bytes.TrimPrefix(text, []byte("\ufeff")))
 	if err == nil {
-		return openKey{private, io.NopCloser(nil)}, nil
+		return openKey{Signer: private, Closer: io.NopCloser(nil)}, nil
 	}
 	if locked, ok := errors.AsType[*ssh.PassphraseMissingError](err); ok && locked.PublicKey != nil {
 		return k.inAgent(locked.PublicKey.Marshal())
@@ -87,5 +90,5 @@ func (k signingKey) inAgent(public []byte) (openKey, error) {
 		_ = conn.Close() // nothing was asked of it
 		return openKey{}, exit.BadInput.Errorf("%s", absent)
 	}
-	return openKey{held[at], conn}, nil
+	return openKey{Signer: held[at], Closer: conn}, nil
 }

@@ -55,6 +55,8 @@ type Private struct {
 	Exchange [32]byte   `cbor:"3,keyasint"`
 	// Authority is the public key that endorses the ground's keys.
 	Authority [32]byte `cbor:"4,keyasint"`
+	// Former are the site's keys that the node held before it joined again, oldest first.
+	Former []Secret `cbor:"1000,keyasint,omitempty"`
 }
 
 // BelongsTo reports whether a charter, of any version, is that of this site's fleet.

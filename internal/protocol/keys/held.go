@@ -39,6 +39,9 @@ func installedKeys(private Private) held {
 	for _, seed := range slices.Backward(private.Signing) {
 		h.all = append(h.all, holding(seed))
 	}
+	for _, secret := range slices.Backward(private.Former) {
+		h.all = append(h.all, holding(secret))
+	}
 	return h
 }
 

@@ -200,17 +200,14 @@ func (r *Ring) handOver(known *directory, orAny bool) []signing.Statement {
 	}
 	keys, lacking := []heldKey{known.held.inUse}, roll.Lacking(inUse)
 	for _, key := range known.held.all {
-		// Nothing was sealed to a derived key that is installed ahead of its use, nor to the origin of a later ticket.
-		version := slices.Index(r.private.Signing, [32]byte(key.secret))
-		unused := version > int(self.Keys.Version) || version >= 0 && r.keeping.Own.Inbox != Secret{} && key.public != roll.Key
 		// A later key may be one whose drawer this node has yet to hear approved.
 		later := roll.Had(key.public).Version > inUse.Version && !roll.KnowsAsMuchAs(roll.Had(key.public))
-		if unused || later || key == known.held.inUse {
+		if r.isUnused(known, key) || later || key == known.held.inUse {
 			continue
 		}
 		keys = append(keys, key)
 		// Whoever has the derived key has its earlier versions.
-		if orAny && (version < 0 || key.public == roll.Key) {
+		if orAny && (!slices.Contains(r.private.Signing, [32]byte(key.secret)) || key.public == roll.Key) {
 			lacking = append(lacking, roll.Lacking(roll.Had(key.public))...)
 		}
 	}
@@ -218,6 +215,12 @@ func (r *Ring) handOver(known *directory, orAny bool) []signing.Statement {
 		return nil
 	}
 	return []signing.Statement{known.state(giver, signing.SiteKey{Site: roll.Site}, keys, slices.Compact(slices.SortedFunc(slices.Values(lacking), signing.Key.Compare)))}
+}
+
+// isUnused is true of a derived key that is installed ahead of its use, and of the origin of a later ticket. Nothing was sealed to those.
+func (r *Ring) isUnused(known *directory, key heldKey) bool {
+	origin, version := known.members[r.private.Node].Keys, slices.Index(r.private.Signing, [32]byte(key.secret))
+	return version > int(origin.Version) || version >= 0 && r.keeping.Own.Inbox != Secret{} && key.public != origin.Signing
 }
 
 // trusts is false if a charter names a derived key for this site that the root may not have made. A stolen
@@ -242,7 +245,7 @@ func (r *Ring) Drawing(now time.Time) func() ([]signing.Statement, error) {
 			}
 			site := known.rollOf(node)
 			next := site.Next(ground, uint64(max(now.Unix(), 0)))
-			drawn = append(drawn, known.state(drawer, next, []heldKey{holding(NewSecret(r.keeping.Random))}, site.Recipients()))
+			drawn = append(drawn, known.state(drawer, next, []heldKey{holding(NewSecret(r.keeping.Random))}, site.Keepers(next)))
 		}
 		return drawn, nil
 	}
@@ -250,19 +253,27 @@ func (r *Ring) Drawing(now time.Time) func() ([]signing.Statement, error) {
 
 // state signs a SiteKey that seals some keys to others.
 func (d *directory) state(by Secret, claim signing.SiteKey, keys []heldKey, to []signing.Key) signing.Statement {
+	claim.Fleet = d.root
+	var exchange []byte
+	if slices.ContainsFunc(keys, func(key heldKey) bool { return key.public == d.members[claim.Site].Keys.Signing }) {
+		exchange = d.held.exchange.Bytes()
+	}
+	claim = sealKeys(claim, keys, exchange, to)
+	return must(signing.Sign(by.Signer(), signing.Claim{SiteKey: &claim}))
+}
+
+// sealKeys gives a claim one box for each recipient. exchange is the other half of the site's origin, if that is among the keys.
+func sealKeys(claim signing.SiteKey, keys []heldKey, exchange []byte, to []signing.Key) signing.SiteKey {
 	var publics []signing.Key
 	var plain []byte
 	for _, key := range keys {
 		publics, plain = append(publics, key.public), append(plain, key.secret[:]...)
 	}
-	claim.Fleet, claim.Key, claim.Earlier = d.root, publics[0], publics[1:]
-	if slices.Contains(publics, d.members[claim.Site].Keys.Signing) {
-		plain = slices.Concat(plain, d.held.exchange.Bytes())
-	}
+	claim.Key, claim.Earlier, plain = publics[0], publics[1:], append(plain, exchange...)
 	for _, recipient := range to {
 		// A false member may have a key that nothing can be sealed to. It gets an empty box, and holds up nobody.
 		box, _ := seal(recipient, boxInfo(claim), plain)
 		claim.Sealed = append(claim.Sealed, signing.Sealed{To: recipient, Box: box})
 	}
-	return must(signing.Sign(by.Signer(), signing.Claim{SiteKey: &claim}))
+	return claim
 }

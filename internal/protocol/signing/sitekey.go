@@ -100,16 +100,25 @@ func (r Roll) Next(ground Roll, version uint64) SiteKey {
 	return SiteKey{Site: r.Site, Version: max(last.Version+1, version), After: r.Ended(), Signers: inOrder(r.formerSigners), Rotation: r.Rotation}
 }
 
-// Lacking lists the Recipients that have not been given a key.
+// Keepers are those who should have a key: the Recipients, and the root if it was drawn for the
+// ground. The ground takes no ticket, so only the root can bring that key to three new computers.
+func (r Roll) Keepers(key SiteKey) []Key {
+	if r.Ground && key.Version > 0 {
+		return inOrder(append(r.Recipients(), r.Fleet))
+	}
+	return r.Recipients()
+}
+
+// Lacking lists the Keepers that have not been given a key.
 func (r Roll) Lacking(key SiteKey) []Key {
 	given := r.GivenTo(key)
-	return slices.DeleteFunc(r.Recipients(), func(to Key) bool { return slices.Contains(given, to) })
+	return slices.DeleteFunc(r.Keepers(key), func(to Key) bool { return slices.Contains(given, to) })
 }
 
 // NeedsKey reports whether the ground should draw the site a new one.
 func (r Roll) NeedsKey(ground Roll) bool {
 	key, good := r.InUse(ground)
-	lacking := r.Lacking(key)
+	lacking := slices.DeleteFunc(r.Lacking(key), func(to Key) bool { return to == r.Fleet }) // any member hands it that
 	if key.Version == 0 && r.Derived {
 		// An earlier package knows no other key, so a ticket that is only lying in a safe does not end this one.
 		lacking = slices.DeleteFunc(lacking, func(to Key) bool {
@@ -149,11 +158,13 @@ func (r Roll) Sorted(ground Roll) (good, void []Statement) {
 		if key.Version == 0 {
 			maker = r
 		}
-		sort := [2]bool{key.Version == 0, maker.IsMember(key.by)}
-		switch known := slices.ContainsFunc(maker.Entries, func(e Entry) bool { return e.Kind == Member && e.Key == key.by }); {
+		handedBack := r.Ground && key.Version == 0 && key.by == r.Fleet
+		byGood := handedBack || maker.IsMember(key.by)
+		sort := [2]bool{key.Version == 0, byGood}
+		switch known := handedBack || slices.ContainsFunc(maker.Entries, func(e Entry) bool { return e.Kind == Member && e.Key == key.by }); {
 		case !known || counts[sort] == mostKept:
 			continue
-		case maker.IsMember(key.by):
+		case byGood:
 			good = append(good, key.statement)
 		default:
 			void = append(void, key.statement)
@@ -184,7 +195,7 @@ func (r Roll) Proof(ground Roll) (proof []Statement) {
 	}
 	for _, handover := range r.handovers(key.Key) {
 		if slices.ContainsFunc(handover.Sealed, func(s Sealed) bool {
-			return !slices.ContainsFunc(key.Sealed, func(first Sealed) bool { return first.To == s.To })
+			return s.To != r.Fleet && !slices.ContainsFunc(key.Sealed, func(first Sealed) bool { return first.To == s.To })
 		}) {
 			giver, _ := r.Good(handover.by)
 			proof = slices.Concat(proof, giver.chain, []Statement{handover.statement})
