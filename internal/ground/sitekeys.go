@@ -47,9 +47,9 @@ func SiteKeys(g *Ground, caller api.Caller, query api.KeyQuery, done func([]api.
 	}, done)
 }
 
-// pickSites gives them in the charter's order.
+// pickSites gives them in the charter's order, and then the retired ones. Those keep their keys, but get no ticket.
 func pickSites(book *ledger.Ledger, rules signing.Rules, query api.KeyQuery) (sites []message.Member, _ error) {
-	fleet, picked := book.Fleet(), map[string]bool{}
+	fleet, picked, named := book.Fleet(), map[contact.Node]bool{}, map[string]bool{}
 	names := query.Sites
 	if len(query.Labels) > 0 {
 		labelled, refusal := fleet.Select(api.Targets{Labels: query.Labels})
@@ -61,18 +61,24 @@ func pickSites(book *ledger.Ledger, rules signing.Rules, query api.KeyQuery) (si
 	for _, signer := range slices.Concat(rules.Signers, rules.Revoked) {
 		if signer.Fingerprint() == query.SignedBy {
 			for _, node := range amend.Signed(book, signer) {
-				picked[fleet.Name(node)] = true
+				picked[node] = true
 			}
 		}
 	}
 	for _, name := range names {
-		if _, isCluster := fleet.Cluster(name); !isCluster && !fleet.IsRelayOrGround(name) {
+		_, isCluster := fleet.Cluster(name)
+		retired := slices.IndexFunc(fleet.Former, func(m message.Member) bool { return m.Name == name })
+		switch {
+		case isCluster || fleet.IsRelayOrGround(name):
+			named[name] = true
+		case retired >= 0 && !query.Kits:
+			picked[fleet.Former[retired].Node] = true
+		default:
 			return nil, api.Errorf(api.NotFound, "there is no site named %q; put it in the fleet file, and run `lodestar fleet apply`", api.Excerpt(name))
 		}
-		picked[name] = true
 	}
-	for _, site := range fleet.Charter.Members {
-		if picked[site.Name] {
+	for _, site := range slices.Concat(fleet.Charter.Members, fleet.Former) {
+		if picked[site.Node] || named[fleet.Name(site.Node)] {
 			sites = append(sites, site)
 		}
 	}

@@ -852,3 +852,9 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [`wait` never ended behind a proxy that buffers, and paging went round for ever](wait-behind-a-buffering-proxy.md)
 - [A scheduled job ran beside its own live run](silent-run-is-given-up-early.md)
 - [A new site with the package of 4.0 ran nothing in silence, and then failed its first deploy](new-site-with-an-older-package.md)
+- [`join --again` destroyed the only keys to a site's secrets](join-again-destroys-the-sites-keys.md)
+- [A restore on new computers lost the webhooks](restore-loses-the-webhooks.md)
+- [A revocation threw out a replacement, or left the stolen node a member](revocation-ends-the-wrong-node.md)
+- [Replacing a signer undid its revocations at a retired site](retired-site-loses-its-revocations.md)
+- [A ticket made the ground draw a key that a neighbour could not follow](ticket-cuts-off-an-unraised-neighbour.md)
+- [A relay's or the ground's pending key raised no alert, and `ticket-needed` never ended](alerts-about-keys-miss-or-never-end.md)

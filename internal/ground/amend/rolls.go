@@ -19,8 +19,9 @@ import (
 type Filed struct {
 	// Draft has no fleet and no charter.
 	Draft
-	// entries are the charter's that change.
+	// entries are the charter's that change, and those of the retired sites, which are among former.
 	entries map[contact.Node]message.Member
+	former  []message.Member
 	// before and after are the rolls of the sites that were looked at.
 	before, after map[contact.Node]signing.Roll
 }
@@ -43,6 +44,7 @@ func File(book *ledger.Ledger, root Root, statements []signing.Statement, now in
 	f := &filer{book: book, now: now, ground: fleet.Charter.Ground(), news: map[contact.Node][]signing.Statement{}}
 	f.Draft = newDraft(spec.Fleet{}, message.Charter{})
 	f.entries, f.before, f.after = map[contact.Node]message.Member{}, map[contact.Node]signing.Roll{}, map[contact.Node]signing.Roll{}
+	f.former = fleet.Former
 	f.Filing = &ledger.Filing{Revision: fleet.Revision, Ground: ledger.RollOf(book, f.ground.Node).Revision}
 	var ofTheRoot []signing.Statement
 	for _, statement := range statements {
@@ -71,9 +73,12 @@ func (f *filer) fileAll(charter message.Charter) {
 			f.news[roll.Node] = slices.Clip(f.news[roll.Node])
 		}
 	}
-	for i := range charter.Members {
-		if _, touched := f.news[charter.Members[i].Node]; touched && charter.Members[i].Node != f.ground.Node {
-			f.file(charter.Members[i])
+	// A retired site comes back with the entry that it has here.
+	for _, sites := range [][]message.Member{charter.Members, f.former} {
+		for i := range sites {
+			if _, touched := f.news[sites[i].Node]; touched && sites[i].Node != f.ground.Node {
+				f.file(sites[i])
+			}
 		}
 	}
 }
@@ -194,14 +199,19 @@ func (f Filed) Publishes() bool { return len(f.entries) > 0 }
 func (f Filed) On(fleet spec.Fleet, charter message.Charter) Draft {
 	draft := f.Draft
 	draft.Fleet, draft.Charter = fleet, charter
-	draft.Charter.Members = slices.Clone(charter.Members)
-	for i, member := range charter.Members {
-		if entry, changes := f.entries[member.Node]; changes {
-			draft.Charter.Members[i] = entry
-		}
-	}
+	draft.Charter.Members, draft.Former = f.replacing(charter.Members), f.replacing(f.former)
 	if len(draft.Changes) == 0 {
 		draft.Changes = []string{fmt.Sprintf("pass on the statements about nodes %v", slices.Sorted(maps.Keys(f.entries)))}
 	}
 	return draft
+}
+
+func (f Filed) replacing(sites []message.Member) []message.Member {
+	sites = slices.Clone(sites)
+	for i, site := range sites {
+		if entry, changes := f.entries[site.Node]; changes {
+			sites[i] = entry
+		}
+	}
+	return sites
 }

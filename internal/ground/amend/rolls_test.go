@@ -114,3 +114,41 @@ func TestAnOperatorIsRefusedWhatWouldCutASiteOff(t *testing.T) {
 	expect(t, "the ground of that site", state(f, signing.KeyChange{Site: 1, Rotation: 1}, authority), "b is at level 3")
 	expect(t, "its neighbour", state(f, signing.KeyChange{Site: 4, Rotation: 1}, authority), "")
 }
+
+func TestATicketIsRefusedWhereANeighbourCouldNotFollowItsKey(t *testing.T) {
+	f := newFiler(t, func(members []message.Member) { members[3].Role, members[3].Level = message.Relay, level.Third })
+	grant := func(site contact.Node) error {
+		filed, err := amend.State(f.Ledger, f.root, f.ticket(site).Chain, 1)
+		if err == nil {
+			f.save(filed)
+		}
+		return err
+	}
+	expect(t, "a new site's first", grant(awaiting), "")
+	expect(t, "its second", grant(awaiting), "c is at level 3")
+	expect(t, "one for a site that init wrote", grant(derived), "c is at level 3")
+}
+
+func TestARetiredSiteKeepsWhatIsRenewedForIt(t *testing.T) {
+	f, ops := newFiler(t, func([]message.Member) {}), keys.NewSecret(rand.Reader).Signer()
+	signer := signing.Signer{Name: "ops", Key: ops.PublicKey().Marshal()}
+	ended := signing.Certificate{Place: "machine/3"}
+	change := signing.Claim{Keys: &signing.KeyChange{Fleet: authority.Public(), Site: derived, Certificates: []signing.Certificate{ended}}}
+	revocation, _ := signing.Sign(ops, change)
+	f.save(f.draft(authority.State(signing.Claim{Grant: &signer}), revocation))
+	site, _ := f.Fleet().Charter.Member(derived)
+	charter, fleet := f.Fleet().Charter.Without(f.Fleet().Spec, derived)
+	f.Do(ledger.Command{Caller: &ledgertest.Admin, Amend: &ledger.Amendment{Revision: f.Fleet().Revision, Fleet: fleet, Charter: &charter, Remarks: ledger.Remarks{Former: []message.Member{site}}}})
+
+	if signed := amend.Signed(f.Ledger, signer); len(signed) != 1 {
+		t.Errorf("the signer has spoken of the sites %v", signed)
+	}
+	filed, err := amend.State(f.Ledger, f.root, []signing.Statement{authority.State(signing.Claim{Revoke: &signer}), authority.State(change)}, 1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	draft := filed.On(fleet, charter)
+	if !f.root.Rules(draft.Charter.Ground().Statements).Roll(site.Origin(), draft.Former[0].Statements).Ends(ended) {
+		t.Error("it would come back with the stolen machine")
+	}
+}

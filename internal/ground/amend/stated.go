@@ -6,6 +6,7 @@ import (
 	"lodestar/api"
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/ground/ledger"
+	"lodestar/internal/protocol/keys"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/signing"
 )
@@ -14,7 +15,7 @@ import (
 func State(book *ledger.Ledger, root Root, statements []signing.Statement, now int64) (Filed, error) {
 	charter := book.Fleet().Charter
 	before := root.Rules(charter.Ground().Statements)
-	after, sites := before.With(statements...), newRoster(charter.Members)
+	after, sites := before.With(statements...), newRoster(slices.Concat(book.Fleet().Former, charter.Members))
 	for _, statement := range statements {
 		if err := checkStatement(statement, after, charter, sites); err != nil {
 			return Filed{}, err
@@ -71,7 +72,9 @@ func checkReach(site message.Member, before, after signing.Roll, charter message
 	if len(before.Recipients()) > 0 && len(after.Recipients()) == 0 {
 		return api.Errorf(api.Conflict, "%s would be left with no good member and no ticket; make it a new ticket first, or revoke the whole site", site.Name)
 	}
-	if slices.Equal(before.Ended(), after.Ended()) && before.Rotation == after.Rotation {
+	// The ground draws a key for a new ticket too, at the latest when a node joins with it. Only a site's first needs none.
+	gains := !keys.AwaitsTicket(site) && slices.ContainsFunc(after.Recipients(), func(to signing.Key) bool { return !slices.Contains(before.Recipients(), to) })
+	if slices.Equal(before.Ended(), after.Ended()) && before.Rotation == after.Rotation && !gains {
 		return nil
 	}
 	for _, other := range charter.Members {
@@ -83,10 +86,10 @@ func checkReach(site message.Member, before, after signing.Roll, charter message
 	return nil
 }
 
-// Signed lists the sites whose rolls have a statement of a signer's.
+// Signed lists the sites whose rolls have a statement of a signer's, also those that have left the fleet.
 func Signed(book *ledger.Ledger, signer signing.Signer) (sites []contact.Node) {
 	for roll := range ledger.Rolls(book) {
-		if book.Fleet().Name(roll.Node) != "" && slices.ContainsFunc(roll.Statements, func(s signing.Statement) bool { return s.IsBy(signer) }) {
+		if slices.ContainsFunc(roll.Statements, func(s signing.Statement) bool { return s.IsBy(signer) }) {
 			sites = append(sites, roll.Node)
 		}
 	}

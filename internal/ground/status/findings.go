@@ -109,7 +109,7 @@ func (f *findings) update(v View, troubles [lan.Replicas]replica.Trouble) {
 	}
 	f.measure(plan)
 
-	alerts := slices.Concat(v.replicaAlerts(troubles), v.builderAlerts(), v.relayAlerts(), v.linkAlerts(), v.backupAlerts(), lostReleaseAlerts(v.Ledger, v.Lost, v.now), v.webhookAlerts(), notedWants(v.Ledger))
+	alerts := slices.Concat(v.replicaAlerts(troubles), v.builderAlerts(), v.relayAlerts(), relayAndGroundKeyAlerts(v), v.linkAlerts(), v.backupAlerts(), lostReleaseAlerts(v.Ledger, v.Lost, v.now), v.webhookAlerts(), notedWants(v.Ledger))
 	for _, site := range v.Ledger.Sites() {
 		alerts = f.appendSite(alerts, v, site)
 	}

@@ -12,6 +12,7 @@ import (
 	"lodestar/internal/protocol/keys"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/signing"
+	"lodestar/internal/protocol/spec"
 )
 
 // OpenKeys lists what waits for a signer.
@@ -36,15 +37,31 @@ func OpenKeys(v View) (api.OpenKeys, error) {
 func keyAlerts(v View, site *ledger.Site) (alerts []api.Alert) {
 	roll := ledger.RollOf(v.Ledger, v.Ledger.Fleet().Node(site.Name))
 	alert := api.Alert{Subject: site.Name, Cluster: site.Name, Since: v.now}
-	if at := slices.IndexFunc(roll.Keys, func(key ledger.RollKey) bool { return !key.Good && !key.Revoked }); at >= 0 {
-		alert.Kind, alert.Message = api.KeyWaits, roll.Keys[at].Grant.Describe()+", is not believed; run `lodestar keys approve` if you know it, and otherwise `keys revoke`"
-		alerts = append(alerts, alert)
-	}
+	alerts = pendingAlerts(roll, alert)
 	if roll.Fragile {
 		alert.Kind, alert.Message = api.TicketNeeded, "no good ticket opens all its secrets, so the loss of its controllers would lose them; make one with `lodestar ticket`, and let the site hear of it"
 		alerts = append(alerts, alert)
 	}
 	return alerts
+}
+
+// relayAndGroundKeyAlerts leave out TicketNeeded, since those sites keep no app's secrets.
+func relayAndGroundKeyAlerts(v View) []api.Alert {
+	fleet := v.Ledger.Fleet().Spec
+	alerts := pendingAlerts(ledger.RollOf(v.Ledger, fleet.Ground.Node), api.Alert{Subject: spec.GroundName, Since: v.now})
+	for _, relay := range fleet.Relays {
+		alerts = append(alerts, pendingAlerts(ledger.RollOf(v.Ledger, relay.Node), api.Alert{Subject: relay.Name, Relay: relay.Name, Since: v.now})...)
+	}
+	return alerts
+}
+
+func pendingAlerts(roll ledger.Roll, alert api.Alert) []api.Alert {
+	at := slices.IndexFunc(roll.Keys, func(key ledger.RollKey) bool { return !key.Good && !key.Revoked })
+	if at < 0 {
+		return nil
+	}
+	alert.Kind, alert.Message = api.KeyWaits, roll.Keys[at].Grant.Describe()+", is not believed; run `lodestar keys approve` if you know it, and otherwise `keys revoke`"
+	return []api.Alert{alert}
 }
 
 func listedKey(site string, key ledger.RollKey) api.Key {
@@ -87,6 +104,10 @@ func KeysOf(v View, site message.Member, roll ledger.Roll) (rows []api.Key, hear
 
 // presence is when a site last reported, and who was up then.
 func presence(v View, site message.Member) (*time.Time, func(lan.Peer) bool) {
+	nobody := func(lan.Peer) bool { return false }
+	if v.Ledger.Fleet().Name(site.Node) == "" { // it is retired
+		return nil, nobody
+	}
 	switch site.Role {
 	case message.Ground:
 		return new(v.now.UTC()), func(peer lan.Peer) bool {
@@ -103,7 +124,7 @@ func presence(v View, site message.Member) (*time.Time, func(lan.Peer) bool) {
 	}
 	report, moment := v.Ledger.Site(site.Name).Latest()
 	if moment == nil {
-		return nil, func(lan.Peer) bool { return false }
+		return nil, nobody
 	}
 	return new(taken(*moment)), func(peer lan.Peer) bool {
 		if peer.Machine {

@@ -113,7 +113,7 @@ func (t timekeeper) deploy(ctx context.Context) (id digest.Sum, err error) {
 
 // awaitWhole asks each controller's depot, as its peers do.
 func (t timekeeper) awaitWhole(ctx context.Context, id digest.Sum) error {
-	secure, err := t.controller.MutualTLS()
+	secure, err := t.controller.LAN()
 	if err != nil {
 		return err
 	}

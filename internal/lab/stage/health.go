@@ -3,7 +3,6 @@ package stage
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -35,7 +34,7 @@ func Health(n config.Node) (health node.Health) {
 
 // Crew gives a command to the cluster of one of its controllers.
 func (p *Process) Crew(ctx context.Context, command crew.Command) (crew.Status, error) {
-	secure, err := p.MutualTLS()
+	secure, err := p.LAN()
 	if err != nil {
 		return crew.Status{}, err
 	}
@@ -44,15 +43,6 @@ func (p *Process) Crew(ctx context.Context, command crew.Command) (crew.Status, 
 		controllers = append(controllers, address.Plus(config.ContentPort).String())
 	}
 	return crew.Ask(ctx, controllers, secure, command)
-}
-
-// MutualTLS lets the lab speak as the node, on its site's LAN.
-func (p *Process) MutualTLS() (*tls.Config, error) {
-	secrets, err := p.Secrets()
-	if err != nil {
-		return nil, err
-	}
-	return secrets.Identity.MutualTLS()
 }
 
 // Start starts some nodes, and waits until they are all ready.

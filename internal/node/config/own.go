@@ -46,7 +46,7 @@ func (n Node) Credentials() (Credentials, error) {
 	if _, c.Guard.Issuer, err = secrets.Identity.Parse(); err != nil {
 		return c, exit.BadInput.Wrap(err)
 	}
-	c.Guard.OnlyIssued = n.Role == Ground
+	c.Guard.Ground = n.Role == Ground
 	var issuer signing.Key
 	if c.Guard.Issuer != nil {
 		issuer = keys.IssuerKey(c.Guard.Issuer)

@@ -2,7 +2,8 @@
 // good key granted it, and no good key revoked it.
 //
 // A node that has joined shows a certificate of its own key, with the grants that lead to it from the root. One that init
-// wrote has a certificate of its site's issuer, which is all that an earlier program knows. It shows that wherever it can.
+// wrote has a certificate of its site's issuer, which is all that an earlier program knows. It shows that unless it is asked for
+// its key. Every copy of init's directory has the same certificate, so its peers ask once a revocation has to tell copies apart.
 package guard
 
 import (
@@ -26,8 +27,8 @@ type Config struct {
 	Origin signing.Origin
 	// Issuer is nil on a node that has joined.
 	Issuer *x509.Certificate
-	// OnlyIssued is for the ground, which takes no ticket. Its port is public, and a stolen signer's key must not open that.
-	OnlyIssued bool
+	// Ground takes no ticket. Its port is public, so it looks at grants only while a certificate that it would take is revoked.
+	Ground bool
 	// Pinned are the issuers that its ticket named, for the agents that init wrote.
 	Pinned []signing.Key
 	// Outlived are the revocations of certificates from before the site last changed its issuer.
@@ -48,6 +49,9 @@ type knowledge struct {
 	origin signing.Origin
 	rules  func() signing.Rules
 	roll   func() signing.Roll
+	// good is the node's latest good key, if it has one. asks is set if it wants its peers' keys, and not their certificates.
+	good func() (keys.Secret, bool)
+	asks func() bool
 	// admitted has the hashes of the certificates that have passed, and shown the node's own by place.
 	admitted, shown sync.Map
 }
@@ -61,10 +65,39 @@ func New(config Config, own keys.Own) *Guard {
 
 // Know replaces the node's keys and statements. The signatures are checked when they are next needed.
 func (g *Guard) Know(origin signing.Origin, own keys.Own) {
+	origin.Ground = origin.Ground || g.config.Ground
 	next := &knowledge{own: own, origin: origin}
 	next.rules = sync.OnceValue(func() signing.Rules { return signing.Read(g.config.Fleet, own.Statements) })
 	next.roll = sync.OnceValue(func() signing.Roll { return next.rules().Roll(origin, own.Statements) })
+	next.good, next.asks = sync.OnceValues(next.latestGood), sync.OnceValue(func() bool { return g.asksForKeys(next) })
 	g.known.Store(next)
+}
+
+func (k *knowledge) latestGood() (keys.Secret, bool) {
+	for _, key := range slices.Backward(k.own.Keys) {
+		if _, good := k.roll().Good(key.Public()); good {
+			return key, true
+		}
+	}
+	return keys.Secret{}, false
+}
+
+// waits is true of a member with no good key. It goes by certificates, since a site that has been installed
+// again has only such members, and must form its group before anyone can approve them.
+func (g *Guard) waits(known *knowledge) bool {
+	_, good := known.good()
+	return !good && (len(known.own.Keys) > 0 || g.config.Ground)
+}
+
+func (g *Guard) asksForKeys(known *knowledge) bool {
+	switch {
+	case g.config.Issuer == nil:
+		return true
+	case len(known.roll().Ended()) == 0 || g.waits(known):
+		return false
+	}
+	issuer := keys.IssuerKey(g.config.Issuer)
+	return !g.config.Ground || slices.ContainsFunc(known.roll().EndedCertificates(), func(c signing.Certificate) bool { return g.isEnded(known, issuer, c.Place) })
 }
 
 // Roll is the site's, as this node knows it.
@@ -92,7 +125,7 @@ func (g *Guard) Check(state tls.ConnectionState) error {
 		return nil
 	}
 	var err error
-	if key, chain, granted := keys.Shown(leaf); granted && !g.config.OnlyIssued {
+	if key, chain, granted := keys.Shown(leaf); granted && (!g.config.Ground || known.asks()) {
 		err = g.checkGrant(known, key, leaf.Subject.CommonName, chain)
 	} else {
 		err = g.checkIssued(known, state.PeerCertificates)
@@ -165,8 +198,12 @@ func (g *Guard) checkIssued(known *knowledge, shown []*x509.Certificate) error {
 	if err := keys.CheckIssued(shown[0], issuer); err != nil {
 		return err
 	}
-	if g.isEnded(known, keys.IssuerKey(issuer), place) {
+	switch ground, waits := g.config.Ground, g.waits(known); {
+	case ground && waits:
+	case g.isEnded(known, keys.IssuerKey(issuer), place):
 		return fmt.Errorf("the certificate of %s is revoked", place)
+	case ground && known.asks(), !ground && !waits && known.roll().Outgrown(place):
+		return fmt.Errorf("%s shows only what init wrote, and since a revocation needs a good key", place)
 	}
 	return nil
 }

@@ -141,7 +141,7 @@ func TestTheGroundAdmitsNoGrantedKey(t *testing.T) {
 	if err := shake(t, replica.tls(), intruder); err != nil {
 		t.Errorf("a controller refuses it: %v", err)
 	}
-	replica.config.OnlyIssued = true
+	replica.config.Ground = true
 	if shake(t, replica.tls(), intruder) == nil {
 		t.Error("a ground replica admits it")
 	}

@@ -13,6 +13,7 @@ import (
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/platform/exit"
 	"lodestar/internal/protocol/keys"
+	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/signing"
 )
 
@@ -43,17 +44,34 @@ func (c *siteChange) draft(ctx context.Context, client *api.Client, query api.Ke
 			return draft, exit.Refused.Errorf("this ends the key that init wrote for %s, which is all that a package from before 4.0 knows. One may still be installed at %s, "+
 				"which then could not come back from the loss of all its data. Install a newer package there, or accept that, and give --despite-old-packages", site.Site, someOf(site.Upgraded))
 		}
-		for _, grant := range change.Grants {
-			if ends {
-				draft.warnings = append(draft.warnings, fmt.Sprintf("%s: %s, stays good; revoke it too if you do not know it", site.Site, grant.Describe()))
-			}
-		}
+		draft.warnings = append(draft.warnings, describeEffect(site, change)...)
 		if site.roll.Ground && !ends {
 			draft.byRoot = func(root keys.Authority) []signing.Claim { return handBack(root, site.roll, change.Grants) }
 		}
 		draft.claims = append(draft.claims, signing.Claim{Keys: &change})
 	}
 	return draft, nil
+}
+
+func describeEffect(site siteRoll, change signing.KeyChange) (warnings []string) {
+	effect := site.roll.EffectOf(change)
+	warn := func(format string, args ...any) {
+		warnings = append(warnings, site.Site+": "+fmt.Sprintf(format, args...))
+	}
+	for _, grant := range effect.Stay {
+		warn("%s, stays good; revoke it too if you do not know it, or if it was on a stolen computer", grant.Describe())
+	}
+	if len(change.Members) > 0 && site.entry.Role == message.Cluster && site.roll.Derived {
+		warn("the agents that init wrote stay members; revoke any that was on a stolen computer, as %s/init/machine/N", site.Site)
+	}
+	switch {
+	case site.entry.AdmitsByKey():
+	case site.roll.Ground && len(effect.Shared) > 0:
+		warn("a copy of %s has the certificate of its replacement, and stays a member until you raise the ground's lanKeyVersion", strings.Join(effect.Shared, " or "))
+	case site.entry.Role == message.Cluster && site.roll.Derived && len(change.Revoke) > 0:
+		warn("any node there that still runs 4.0 admits a copy of a controller that init wrote; upgrade it")
+	}
+	return warnings
 }
 
 // handBack gives the replicas that are approved the ground's earlier keys, to which its webhooks are sealed.
@@ -110,20 +128,6 @@ func bySite(args []string) (api.KeyQuery, map[string][]string, error) {
 	return api.KeyQuery{Sites: slices.Sorted(maps.Keys(named))}, named, nil
 }
 
-// findHolder gives the entries of the one ticket or node that has a name or a key, among some. It may find none.
-func findHolder(roll signing.Roll, name string, among func(signing.Entry) bool) (found []signing.Entry, _ error) {
-	for _, e := range roll.Entries {
-		if !among(e) || e.Name != name && e.Key.String() != name {
-			continue
-		}
-		if len(found) > 0 && found[0].Holder() != e.Holder() {
-			return nil, fmt.Errorf("two are called %s; give the key in place of the name, %s or %s", name, found[0].Key, e.Key)
-		}
-		found = append(found, e)
-	}
-	return found, nil
-}
-
 func newApprove(term *terminal) *cobra.Command {
 	command := &cobra.Command{
 		Use: "approve SITE/KEY... --key KEY", Short: "Grant keys that are pending", Args: cobra.MinimumNArgs(1),
@@ -137,9 +141,9 @@ func newApprove(term *terminal) *cobra.Command {
 		return new(siteChange).draft(ctx, client, query, func(site siteRoll) (signing.KeyChange, error) {
 			var pending []signing.Key
 			for _, name := range named[site.Site] {
-				found, err := findHolder(site.roll, name, func(e signing.Entry) bool { return !e.Good && !e.Revoked })
-				if err != nil {
-					return signing.KeyChange{}, err
+				found := site.roll.Find(name, func(e signing.Entry) bool { return !e.Good && !e.Revoked })
+				if len(found) > 1 {
+					return signing.KeyChange{}, signing.Ambiguous(name, found)
 				} else if len(found) == 0 {
 					return signing.KeyChange{}, fmt.Errorf("no pending key is called %q", name)
 				}
@@ -178,7 +182,10 @@ func newRevokeKey(term *terminal) *cobra.Command {
 		if err != nil {
 			return keyDraft{}, err
 		}
-		return change.draft(ctx, client, query, func(site siteRoll) (signing.KeyChange, error) { return revokeNamed(site.roll, named[site.Site]) })
+		return change.draft(ctx, client, query, func(site siteRoll) (signing.KeyChange, error) {
+			// A cluster's members need no revoked certificate to shut a copy out, and those of 4.0 would refuse each other.
+			return site.roll.RevokeNamed(named[site.Site], site.roll.Ground && site.entry.AdmitsByKey())
+		})
 	})
 }
 
@@ -187,47 +194,6 @@ func revokeDerived(site siteRoll) (signing.KeyChange, error) {
 		return signing.KeyChange{}, fmt.Errorf("it was added by ticket, and has no derived key")
 	}
 	return site.roll.Revoke(site.roll.Key)
-}
-
-// revokeNamed also ends the certificates that init wrote for those nodes. An agent of init's has nothing else.
-func revokeNamed(roll signing.Roll, names []string) (signing.KeyChange, error) {
-	var holders, issuers []signing.Key
-	var places []string
-	for _, e := range roll.Entries {
-		if e.Issuer != (signing.Key{}) && !slices.Contains(issuers, e.Issuer) {
-			issuers = append(issuers, e.Issuer)
-		}
-	}
-	for _, name := range names {
-		found, err := findHolder(roll, name, func(e signing.Entry) bool { return !e.Revoked })
-		if len(found) == 0 && err == nil && slices.ContainsFunc(roll.Entries, func(e signing.Entry) bool { return e.Name == name || e.Key.String() == name }) {
-			err = fmt.Errorf("%s is revoked already", name)
-		}
-		role, number, _ := strings.Cut(name, "/")
-		peer, noPlace := keys.PeerNamed(map[string]string{"controller": "replica", "replica": "replica", "machine": "machine"}[role] + "/" + number)
-		switch {
-		case err != nil:
-			return signing.KeyChange{}, err
-		case len(found) > 0:
-			holders = append(holders, found[0].Holder())
-			if found[0].Issuer != (signing.Key{}) {
-				places = append(places, strings.Fields(found[0].Places)...)
-			}
-		case noPlace == nil && peer.Machine && len(issuers) > 0:
-			places = append(places, name)
-		case noPlace == nil && len(issuers) > 0: // it was never heard, and so has only what init wrote
-			holders, places = append(holders, roll.Key), append(places, peer.String())
-		default:
-			return signing.KeyChange{}, fmt.Errorf("the ground has heard of no ticket or node called %q; `lodestar keys SITE` lists them. For one that it has yet to hear, revoke the ticket that it joined with", name)
-		}
-	}
-	change, err := roll.Revoke(holders...)
-	for _, place := range places {
-		for _, issuer := range issuers {
-			change.Certificates = append(change.Certificates, signing.Certificate{Issuer: issuer, Place: place})
-		}
-	}
-	return change, err
 }
 
 // revokeWhole is for a site or a signer.

@@ -77,3 +77,20 @@ func TestANodeThatJoinsAgainOpensWhatWasSealedWhileItWasDark(t *testing.T) {
 		}
 	}
 }
+
+func TestNoTicketIsNeededForAKeyThatNobodyHolds(t *testing.T) {
+	w := newWorld(3, true)
+	w.down(w.members[0])
+	outlasts := func() bool { return w.roll(siteNode).OutlastsAWipe(w.roll(groundNode)) }
+	w.newTicket()
+	w.state(must(w.roll(siteNode).Revoke(w.tickets[0].Granting.Public())))
+	w.work()
+	if outlasts() {
+		t.Error("only its members hold its first key, and no ticket is asked for")
+	}
+	w.state(must(w.roll(siteNode).Revoke(w.members[0].holder())))
+	w.work()
+	if !outlasts() {
+		t.Error("a ticket is asked for, though no member could hand it anything")
+	}
+}

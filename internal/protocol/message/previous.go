@@ -86,3 +86,6 @@ func (r *Request) UnmarshalCBOR(data []byte) error {
 
 // TakesKeys is false for a site that hides nothing from a package of 3.1, which knows only its derived keys.
 func (m Member) TakesKeys() bool { return m.Level >= level.Fourth }
+
+// AdmitsByKey is false for a site that may run 4.0, which takes any copy of a certificate that is not revoked, and no member whose own is.
+func (m Member) AdmitsByKey() bool { return m.Level >= level.Fifth }

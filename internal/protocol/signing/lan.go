@@ -7,7 +7,9 @@ import (
 )
 
 // A node that init wrote also has a certificate, and an agent of those has nothing else. It
-// is good until it is revoked by name, so a node that is wiped back to an earlier package returns.
+// is good until something is revoked, so a node that is wiped back to an earlier package returns.
+
+const replicaPrefix = "replica/"
 
 // Certificate names the one that an issuer gave a place.
 type Certificate struct {
@@ -19,6 +21,20 @@ type Certificate struct {
 // Ends reports whether a good signer has revoked a certificate.
 func (r Roll) Ends(certificate Certificate) bool {
 	return slices.Contains(r.EndedCertificates(), certificate)
+}
+
+// Outgrown reports whether a place is a member's, at a site whose derived key has ended. Every copy of
+// init's directory has that place's certificate, so only a good key tells the member from an old image.
+func (r Roll) Outgrown(place string) bool {
+	return len(r.Ended()) > 0 && (strings.HasPrefix(place, replicaPrefix) || r.hasMemberOfInit(place))
+}
+
+func (r Roll) hasMemberOfInit(place string) bool {
+	return slices.ContainsFunc(r.Entries, func(e Entry) bool { return e.Good && e.isOfInit(place) })
+}
+
+func (g Grant) isOfInit(place string) bool {
+	return g.Kind == Member && g.Issuer != Key{} && g.Holds(place)
 }
 
 // EndedCertificates lists all of those.

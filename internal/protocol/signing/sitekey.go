@@ -78,11 +78,23 @@ func (r Roll) Had(key Key) SiteKey {
 	return r.siteKeys[at].SiteKey
 }
 
-// OutlastsAWipe reports whether a node that joins with a good ticket, or has the derived key, could open all that was ever sealed to the site.
+// OutlastsAWipe reports whether a node that joins with a good ticket, or has the derived key, could open all that the good members can.
 func (r Roll) OutlastsAWipe(ground Roll) bool {
-	inAnInbox := func(key SiteKey) bool { return slices.ContainsFunc(r.GivenTo(key), r.isInbox) }
-	lost := func(key drawn) bool { return key.Version > 0 && ground.IsMember(key.by) && !inAnInbox(key.SiteKey) }
-	return inAnInbox(r.originKey()) && !slices.ContainsFunc(r.siteKeys, lost)
+	fragile := func(key SiteKey) bool {
+		given := r.GivenTo(key)
+		return !slices.ContainsFunc(given, r.isInbox) && slices.ContainsFunc(given, r.isAMembers)
+	}
+	return !fragile(r.originKey()) && !slices.ContainsFunc(r.siteKeys, func(key drawn) bool {
+		return key.Version > 0 && ground.IsMember(key.by) && fragile(key.SiteKey)
+	})
+}
+
+// isAMembers reports whether a good member holds a key, though that may have ended: an earlier one of its own, or its inbox.
+func (r Roll) isAMembers(key Key) bool {
+	return slices.ContainsFunc(r.Entries, func(had Entry) bool {
+		return had.Kind == Member && (had.Key == key || had.Inbox == key) &&
+			slices.ContainsFunc(r.Entries, func(e Entry) bool { return e.Good && e.Holder() == had.Holder() })
+	})
 }
 
 // KnowsAsMuchAs reports whether the roll has every revocation that a key was drawn after. A member

@@ -41,6 +41,8 @@ type Config struct {
 	// Identify says whose one is.
 	TLS      *tls.Config
 	Identify func(tls.ConnectionState) (lan.Peer, error)
+	// ServerName, if set, replaces that of TLS at every dial. It is called off the loop.
+	ServerName func() string
 	// OnCopy, if set, hears on the loop of each computer that is kept out because
 	// another has its identity.
 	OnCopy func(peer lan.Peer, host string)
@@ -131,7 +133,12 @@ func (n *Net) connect(ctx context.Context, to lan.Peer, address string) (*sessio
 	if err != nil {
 		return nil, fmt.Errorf("dialling: %w", err)
 	}
-	secure := func(c net.Conn) *tls.Conn { return tls.Client(c, n.config.TLS) }
+	settings := n.config.TLS
+	if n.config.ServerName != nil {
+		settings = settings.Clone()
+		settings.ServerName = n.config.ServerName()
+	}
+	secure := func(c net.Conn) *tls.Conn { return tls.Client(c, settings) }
 	return n.greet(ctx, conn, secure, func(p lan.Peer) bool { return p == to })
 }
 
