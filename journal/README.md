@@ -160,6 +160,7 @@ To learn the design, begin with [custody](custody-by-state.md), [scheduling](sch
 - [One key for each site, drawn by the ground](rekeying.md)
 - [Joining with a ticket](joining.md)
 - [A review of tickets, rotation and revocation](keys-reviewed.md)
+- [The LAN admits by key](admitted-by-key.md)
 - [Encryption from end to end](encryption.md)
 - [Which node is which](node-identity.md)
 - [Levels](levels.md)
