@@ -25,4 +25,6 @@ A member with no good key asks for none, and at the ground takes even a revoked 
 The drawn histories also found that a ground which asked still took the certificates that were not revoked, so a copy could leave its key out. It now takes none.
 
 ## What remains
+A controller that is wiped back to a package before 4.0 can show only its certificate, and the first version kept it out for good: `TestAFleetFromBeforeTicketsComesToThemOverItsLinks` hung. A node whose own package is that old now takes certificates too. It still asks for keys, so an image is refused there, and only a thief who leaves its key out is not.
+
 After a replica has been revoked, one old computer and two new ones refuse each other, until `lanKeyVersion` is raised. Nothing but the root can tell those from two stolen copies.

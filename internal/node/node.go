@@ -113,6 +113,7 @@ func Run(ctx context.Context, node config.Node, host Host, logs io.Writer, asJSO
 	} else if err != nil {
 		return err
 	}
+	p.members.OldPackage = p.upgrader.OldPackage
 	watching, stopWatching := context.WithCancel(ctx)
 	defer stopWatching()
 	go func() {

@@ -41,6 +41,9 @@ type Guard struct {
 	known  atomic.Pointer[knowledge]
 	// Met, if set, is given the grants of each new peer, even of one that is pending. Set it before the first connection.
 	Met func([]signing.Statement)
+	// OldPackage is set, as early, if the node's installed program knows no keys. A peer that is wiped
+	// back to the same one can show only its certificate, which therefore holds until it is revoked by name.
+	OldPackage bool
 }
 
 // knowledge never changes.
@@ -202,6 +205,7 @@ func (g *Guard) checkIssued(known *knowledge, shown []*x509.Certificate) error {
 	case ground && waits:
 	case g.isEnded(known, keys.IssuerKey(issuer), place):
 		return fmt.Errorf("the certificate of %s is revoked", place)
+	case g.OldPackage:
 	case ground && known.asks(), !ground && !waits && known.roll().Outgrown(place):
 		return fmt.Errorf("%s shows only what init wrote, and since a revocation needs a good key", place)
 	}

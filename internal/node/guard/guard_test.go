@@ -156,6 +156,18 @@ func TestAnEarlierProgramMeetsANodeThatAlsoHasAGrantedKey(t *testing.T) {
 	}
 }
 
+func TestOnlyANodeWithAnOldPackageTakesABareCertificateAfterARevocation(t *testing.T) {
+	agent := written(lan.Machine(0), 0).knowing(stated(signing.KeyChange{Revoke: []signing.Key{origin.Key}}))
+	wiped := must(root.Issuer(spec.Site{Node: site}).Issue(lan.Replica(0)).MutualTLS())
+	for _, old := range []bool{false, true} {
+		g := guard.New(agent.config, agent.own)
+		g.OldPackage = old
+		if err := shake(t, wiped, g.TLS(agent.place, agent.issued)); (err == nil) != old {
+			t.Errorf("with an old package %v: %v", old, err)
+		}
+	}
+}
+
 func TestAPeerThatWasAdmittedIsRefusedOnceItIsRevoked(t *testing.T) {
 	full := ticket(root, site, signing.Ticket)
 	controller, spare := joined(full, signing.Member, "replica/0"), joined(full, signing.Machine, "machine/0")

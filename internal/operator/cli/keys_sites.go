@@ -64,12 +64,12 @@ func describeEffect(site siteRoll, change signing.KeyChange) (warnings []string)
 	if len(change.Members) > 0 && site.entry.Role == message.Cluster && site.roll.Derived {
 		warn("the agents that init wrote stay members; revoke any that was on a stolen computer, as %s/init/machine/N", site.Site)
 	}
+	mayBeOld := !site.entry.AdmitsByKey() || slices.Contains(site.Upgraded, site.Site)
 	switch {
-	case site.entry.AdmitsByKey():
 	case site.roll.Ground && len(effect.Shared) > 0:
 		warn("a copy of %s has the certificate of its replacement, and stays a member until you raise the ground's lanKeyVersion", strings.Join(effect.Shared, " or "))
-	case site.entry.Role == message.Cluster && site.roll.Derived && len(change.Revoke) > 0:
-		warn("any node there that still runs 4.0 admits a copy of a controller that init wrote; upgrade it")
+	case site.entry.Role == message.Cluster && site.roll.Derived && len(change.Revoke) > 0 && mayBeOld:
+		warn("a node there that runs 4.0, or has a package from before that, still admits a copy of what init wrote for its present controllers")
 	}
 	return warnings
 }
