@@ -62,7 +62,9 @@ func newHistory(t *testing.T, seed uint64) *history {
 	return h
 }
 
-func (h *history) roll() signing.Roll { return signing.Read(root.Public(), nil).Roll(h.origin, h.filed) }
+func (h *history) roll() signing.Roll {
+	return signing.Read(root.Public(), nil).Roll(h.origin, h.filed)
+}
 
 func usualName(place string) string { return strings.Replace(place, "replica", "controller", 1) }
 
