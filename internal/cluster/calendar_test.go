@@ -235,9 +235,9 @@ func TestACancellationBorrowsLeaveOnlyFromADeployThatHasYetToBegin(t *testing.T)
 	}
 }
 
-func TestAfterALossOnlyAnAppThatIsDownPassesItsWindow(t *testing.T) {
+func TestAfterALossAnAppKeepsItsWindowThoughItIsDown(t *testing.T) {
 	t.Parallel()
-	for down, want := range map[bool]string{false: "a a a", true: "b b b"} {
+	for down, want := range map[bool]string{false: "a a a", true: ""} {
 		s := installed(t, 3)
 		next := unhooked(intent(2, "b"))
 		next.Spec.Rollout.Window = spec.Window{Cron: "0 20 * * *", For: spec.Duration(time.Hour)}
@@ -252,8 +252,12 @@ func TestAfterALossOnlyAnAppThatIsDownPassesItsWindow(t *testing.T) {
 		s.answer(message.Floor{Generation: 2, Reported: 1, Settled: 1})
 		s.deploy(next)
 		s.Run(time.Hour)
-		equal(t, "whether it has begun", s.status().Generation == 2, down)
+		equal(t, "whether it has begun", s.status().Generation == 2, false)
 		contains(t, want, s.running())
+		if down {
+			equal(t, "whether it counts as stuck", s.status().Stuck, true)
+			contains(t, s.status().Note, "until its window opens, since the cluster lost its record of what ran; `rollout break-freeze`")
+		}
 		s.Run(20 * time.Hour)
 		s.expectRunning("b b b")
 	}

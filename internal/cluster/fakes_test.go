@@ -280,6 +280,10 @@ func (r *fakeRuntime) Start(instance agent.Instance) {
 	if r.beforeStart != nil {
 		r.beforeStart()
 	}
+	if instance.StartBy != 0 && r.Process().Elapsed() > instance.StartBy {
+		r.emit(agent.Event{ID: instance.ID, Exited: true, Refused: true, Problem: "it is too late"})
+		return
+	}
 	if instance.CheckData != nil {
 		if err := instance.CheckData(); err != nil {
 			r.emit(agent.Event{ID: instance.ID, Exited: true, Refused: true, Problem: err.Error()})

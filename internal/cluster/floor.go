@@ -77,15 +77,17 @@ func withFloor(status message.AppStatus, r *app.Record) message.AppStatus {
 	}
 	status.Floor = r.Floor.Generation
 	heldBack := func(w message.Waiting) bool {
-		return slices.Contains([]message.Reason{message.ForResume, message.ForNeed, message.ForGroup, message.ForFreeze, message.ForTimeAfterLoss}, w.Reason)
+		return slices.Contains([]message.Reason{message.ForResume, message.ForNeed, message.ForGroup, message.ForFreeze, message.ForWindow, message.ForTimeAfterLoss}, w.Reason)
 	}
 	// With every disk lost the record has no target. The floor may not show that the app had run either,
 	// since the report which said so can reach the ground after the request for an epoch.
 	mayHaveRun := r.Target() != nil || r.Generation == 0 && slices.ContainsFunc(status.Waiting, heldBack)
 	if lacking := status.Healthy < status.Replicas || status.Replicas == 0; (lacking || r.Phase.InProgress()) && mayHaveRun {
 		status.Note, status.Stuck = belowFloor(r), true
-		if slices.ContainsFunc(status.Waiting, func(w message.Waiting) bool { return w.Reason == message.ForFreeze }) {
-			status.Note = "nothing starts until the freeze ends, since the cluster lost its record of what ran; `rollout break-freeze` lets the newest generation begin"
+		for _, w := range status.Waiting {
+			if until := map[message.Reason]string{message.ForFreeze: "the freeze ends", message.ForWindow: "its window opens"}[w.Reason]; until != "" {
+				status.Note = "nothing starts until " + until + ", since the cluster lost its record of what ran; `rollout break-freeze` lets the newest generation begin"
+			}
 		}
 	}
 	return status

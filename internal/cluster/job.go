@@ -201,7 +201,7 @@ func (c *Controller) followRun(a *tracked) bool {
 }
 
 // mustHaveEnded reports whether a run on a silent machine is over. Its shim stops it at its timeout,
-// and kills it after its grace period. It dies with that shim. A job whose machine may be paused has onSilence: wait.
+// and kills it after its grace period. It dies with that shim. But its machine may only be paused, so that takes onSilence: giveUp.
 func (c *Controller) mustHaveEnded(terms known.Terms, machine int) bool {
 	longest := time.Duration(terms.Timeout) + c.wall(terms.Stop+place.Hiccup)
 	return !terms.Waits && c.passed(silentSince(c, machine), longest+c.grace())

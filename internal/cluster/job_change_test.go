@@ -44,7 +44,7 @@ func TestASilentRunKeepsItsOwnTermsThroughTheCrewsRevert(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, 1, 3)
 	first, next := job(1, "30 * * * *"), job(2, everyTenMinutes, "HOOK=slow")
-	first.Spec.Timeout, next.Spec.OnSilence = spec.Duration(time.Minute), spec.Wait
+	first.Spec.Timeout, first.Spec.OnSilence = spec.Duration(time.Minute), spec.GiveUp
 	next.Keep = append(next.Keep, releaseOf("job-1").Short())
 	s.install(first)
 	s.deploy(next)
@@ -60,7 +60,7 @@ func TestANewLeaderCountsASilentRunsTimeoutFromNoEarlierThanItsOwnTenure(t *test
 	s := newSite(t, 1, 3)
 	s.Run(2 * time.Hour)
 	in := job(1, everyTenMinutes, "HOOK=slow")
-	in.Spec.Timeout = spec.Duration(time.Hour)
+	in.Spec.Timeout, in.Spec.OnSilence = spec.Duration(time.Hour), spec.GiveUp
 	s.deploy(in)
 	m := s.busyMachine()
 	m.Kill()

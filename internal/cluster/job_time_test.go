@@ -73,6 +73,7 @@ func TestARunOnASilentMachineIsGivenItsGracePeriodToo(t *testing.T) {
 	s := newSite(t, 1, 3)
 	in := job(1, "*/10 * * * *", "HOOK=slow")
 	in.Spec.Timeout, in.Spec.Stop.Grace = spec.Duration(time.Minute), spec.Duration(30*time.Minute)
+	in.Spec.OnSilence = spec.GiveUp
 	s.deploy(in)
 	s.busyMachine().powerOff()
 	s.Run(31 * time.Minute)
@@ -221,7 +222,7 @@ func TestAJobMayChooseToWaitForTheMachineOfASilentRun(t *testing.T) {
 			s := newSite(t, 1, 3)
 			// With no agent, nothing on this rig keeps the timeout, as if the shim were gone too.
 			in := job(1, everyTenMinutes, "HOOK=slow")
-			in.Spec.Timeout, in.Spec.OnSilence = spec.Duration(time.Minute), spec.Wait
+			in.Spec.Timeout = spec.Duration(time.Minute)
 			s.deploy(in)
 			m := s.busyMachine()
 			m.Kill()

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"lodestar/internal/platform/knownbug"
 	"lodestar/internal/protocol/message"
 )
 
@@ -17,8 +16,14 @@ func (s *rig) breaches() func() error {
 	return func() error { return errors.Join(all...) }
 }
 
-func TestLimitAMachineThatFreezesAfterItsPermitStartsNothingOlder(t *testing.T) {
+func TestAMachineThatFreezesAfterItsPermitStartsNothingOlder(t *testing.T) {
 	t.Parallel()
+	freezeAfterAPermit(t, time.Minute)
+	freezeAfterAPermit(t, 0)
+}
+
+// freezeAfterAPermit deploys once the machine has been frozen for some time, and wakes it at the first new instance.
+func freezeAfterAPermit(t *testing.T, frozen time.Duration) {
 	s := installed(t, 4)
 	host, wake := s.host(0), func() {}
 	host.freezeAt = func(start func()) {
@@ -26,12 +31,15 @@ func TestLimitAMachineThatFreezesAfterItsPermitStartsNothingOlder(t *testing.T) 
 		s.After(0, host.Pause)
 	}
 	host.crashAll()
-	s.Run(time.Minute)
-	s.install(intent(2, "b"))
+	s.await("the permit", func() bool { return host.freezeAt == nil })
+	s.Run(frozen)
 	broken := s.breaches()
+	s.deploy(intent(2, "b"))
+	s.await("a new instance", func() bool { return len(s.instancesOf("b")) > 0 })
 	host.Resume()
 	wake()
-	knownbug.Shows(t, broken)
+	s.expect(2, message.Running)
+	equal(t, "the breaches", broken(), nil)
 }
 
 func TestAnAgentWhoseDiskTookNoRecordStartsNothingOlderAfterAPowerCut(t *testing.T) {
@@ -53,7 +61,7 @@ func TestAnAgentWhoseDiskTookNoRecordStartsNothingOlderAfterAPowerCut(t *testing
 	}
 }
 
-func TestLimitAnOverrideStartsNothingOlderThanAGenerationThatWasNeverReported(t *testing.T) {
+func TestAnOverrideStartsNothingOlderThanAGenerationThatWasNeverReported(t *testing.T) {
 	t.Parallel()
 	s, old := leftBehind(t, 1)
 	s.controllers[0].Disk().Restore(old)
@@ -66,5 +74,27 @@ func TestLimitAnOverrideStartsNothingOlderThanAGenerationThatWasNeverReported(t 
 	s.Run(time.Hour)
 	broken := s.breaches()
 	s.answerOverride(message.Floor{Generation: 2, Reported: 1, Settled: 1})
-	knownbug.Shows(t, broken)
+	s.Run(time.Hour)
+	equal(t, "the breaches", broken(), nil)
+	contains(t, s.status().Note, "nothing starts until generation 2")
+	s.deploy(unhooked(intent(3, "a")))
+	s.expect(3, message.Running)
+}
+
+func TestAMachineOnWhichEveryStartIsSlowStillStartsItsApp(t *testing.T) {
+	t.Parallel()
+	s := installed(t, 4)
+	host := s.host(0)
+	var slow func(start func())
+	slow = func(start func()) {
+		s.After(100*time.Second, func() {
+			host.freezeAt = nil
+			start()
+			host.freezeAt = slow
+		})
+	}
+	host.freezeAt = slow
+	host.crashAll()
+	s.Run(time.Hour)
+	s.expectRunning("a a a")
 }

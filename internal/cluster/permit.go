@@ -3,12 +3,12 @@ package cluster
 import (
 	"slices"
 	"strconv"
-	"time"
 
 	"lodestar/internal/cluster/app"
 	"lodestar/internal/cluster/known"
 	"lodestar/internal/cluster/order"
 	"lodestar/internal/cluster/place"
+	"lodestar/internal/platform/sorted"
 	"lodestar/internal/protocol/spec"
 )
 
@@ -118,16 +118,13 @@ func undoesSince(value known.App, version *order.Version) uint64 {
 	return 0
 }
 
-// startPatience is how long, in wall time, a slow start holds newer generations up. One that hangs must not keep its own fix away.
-const startPatience = 30 * time.Second
-
-// wouldOvertake reports whether a machine in reach has yet to make a start of an older generation. A fork takes a second
+// wouldOvertake reports whether a machine, in reach or not, may have yet to make a start of an older generation. A fork takes a second
 // on an overloaded machine, and a container longer, so permits that are in order can otherwise be used out of order.
 func wouldOvertake(c *Controller, a *tracked, ask, generation uint64) bool {
-	return slices.ContainsFunc(c.present(a), func(other *place.Slot) bool {
+	return slices.ContainsFunc(sorted.Values(a.Slots), func(other *place.Slot) bool {
 		start := other.Unbegun
 		isOlder := start.Generation != 0 && start.Generation < generation
-		return isOlder && start.Ask != ask && !c.passed(start.Since, c.wall(startPatience))
+		return isOlder && start.Ask != ask && !c.passed(start.Since, c.wall(order.StartWithin))
 	})
 }
 

@@ -21,6 +21,8 @@ type probationer struct {
 	alarm *loop.Alarm
 	// charge is the judge's last, while it is held against Files that the app uses.
 	charge *probation.Charge
+	// asked is the judge that would pass the release, once the machines have been asked for their word.
+	asked *probation.Judge
 }
 
 func newProbationer(c *Controller, a *tracked) *probationer {
@@ -82,7 +84,7 @@ func (p *probationer) review(slots []*place.Slot) bool {
 	if status := judge.Status(); status.Waits != before.Waits {
 		c.reporter.changed(status.Blind != before.Blind)
 	}
-	p.charge = nil
+	p.charge, finding.Passes = nil, p.confirms(finding.Passes, slots)
 	switch over, vetting := finding.Charge != nil || finding.Passes, r.Progress().Stage == known.Vetting; {
 	case finding.Charge != nil && slices.ContainsFunc(used, func(files *tracked) bool { return files.Record.AnswersFor(r) }):
 		p.charge = finding.Charge
@@ -103,6 +105,24 @@ func (p *probationer) review(slots []*place.Slot) bool {
 		})
 	}
 	return a.committing
+}
+
+// confirms reports whether each machine has spoken since the judge found that the release passes. One
+// that has just been cut off still counts as in reach, and its instance may have exited since its last word.
+func (p *probationer) confirms(passes bool, slots []*place.Slot) bool {
+	switch {
+	case !passes:
+		p.asked = nil
+		return false
+	case p.asked != p.judge:
+		p.asked = p.judge
+		for _, s := range slots {
+			if s.Version != 0 {
+				p.c.order(p.a, s, order.Order{})
+			}
+		}
+	}
+	return !slices.ContainsFunc(slots, func(s *place.Slot) bool { return s.Version != 0 && !s.Acknowledged() })
 }
 
 // isLeaving reports whether the app is about to be given the earlier release of some Files, which have failed.

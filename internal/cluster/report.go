@@ -264,7 +264,9 @@ func (c *Controller) report() message.Report {
 			report.Level, report.Architectures = min(report.Level, m.Level), report.Architectures|m.Architecture
 		}
 	}
-	report.Remembers = report.Epoch > replica.FirstEpoch && c.remembers()
+	if report.Epoch > replica.FirstEpoch {
+		report.Remembers, report.Gaps = c.memory()
+	}
 	c.controls.describe(&report)
 	c.office.Describe(&report)
 	c.describeLevel(&report)
@@ -273,7 +275,9 @@ func (c *Controller) report() message.Report {
 		if confirmed := a.Record.Confirmed; confirmed.Epoch == report.Epoch {
 			report.Confirmed = max(report.Confirmed, confirmed.Index)
 		}
-		if a.Record.Listed(c.heard) || a.Record.Phase == app.Removed && unpurged(c.present(a)) != "" {
+		// Only a report can tell a restored ground that the floor which it gave has been taken, and bars all that it has saved.
+		onlyFloor := c.heard > replica.FirstEpoch && a.Record.Generation == 0 && a.Record.Floor.Generation > a.Record.Floor.Settled
+		if a.Record.Listed(c.heard) || onlyFloor || a.Record.Phase == app.Removed && unpurged(c.present(a)) != "" {
 			report.Apps = append(report.Apps, withFloor(c.withCause(c.status(a), a.Record), a.Record))
 		}
 		report.Doubts = append(report.Doubts, c.doubts(a)...)
@@ -320,9 +324,23 @@ func (c *Controller) equipment() message.Equipment {
 	return equipment
 }
 
-// remembers reports whether the keepers have held every app's past without a break.
-func (c *Controller) remembers() bool {
-	return c.office.Established && !c.keeper.Site().Doubt.Open() && !slices.ContainsFunc(c.sorted, func(a *tracked) bool {
-		return c.keeper.App(a.Name).Floor.Bars(1) || a.Record.Floor.Generation > 0 || a.Record.Generation > 0 && !a.Record.Recorded
-	})
+// memory reports whether the keepers have held every app's past without a break. If not, it gives message.Report.Gaps, where that can be told.
+func (c *Controller) memory() (remembers bool, gaps uint64) {
+	site := c.keeper.Site()
+	if !c.office.Established || site.Doubt.Open() {
+		return false, 0
+	}
+	var floors []byte
+	for _, a := range c.sorted {
+		if a.Record.Generation > 0 && !a.Record.Recorded {
+			return false, 0
+		}
+		if floor := c.keeper.App(a.Name).Floor; floor.Bars(1) || a.Record.Floor.Generation > 0 {
+			floors = fmt.Appendln(floors, a.Name, floor.Generation, floor.Hooks, a.Record.Floor.Generation)
+		}
+	}
+	if floors == nil {
+		return true, 0
+	}
+	return false, uint64(digest.Of(fmt.Append(floors, site.Declared, site.Doubt.Nonce)).Short()) | 1
 }

@@ -339,6 +339,9 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A leader's slow clock expired a fetched file as it came](slow-clock-expires-a-fetched-file.md)
 
 ## Keepers, and a cluster's lost disks
+- [A lost disk began a deploy outside its window](lost-disk-passes-a-window.md)
+- [A site dropped a saved deploy, and status showed it on its way for ever](dropped-deploy-shown-on-its-way.md)
+- [After one rebuilt record, each later outage made outcomes unknown](unused-answer-loses-outcomes.md)
 - [One computer counted as two keepers](one-computer-counted-as-two-keepers.md)
 - [Holds and retirements were forgotten with the last keeper's disk](controls-lost-with-every-keeper.md)
 - [Lists that were cut to a length forgot what was still owed](bounds-forget-what-is-owed.md)
@@ -377,6 +380,8 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 ## Rollouts, reverts and holds
 - [An upgrade that could do nothing before a freeze ran its migration inside it](late-rollout-runs-in-a-freeze.md)
 - [A freeze fell between a migration and the app that needed it](freeze-cuts-a-group-in-two.md)
+- [A frozen machine started an older instance after the newer hook](frozen-machine-starts-on-an-old-permit.md)
+- [A probation passed on a silent machine's last word](probation-passes-on-a-last-word.md)
 - [The crew's revert undid two generations](crew-revert-undid-too-much.md)
 - [A generation was judged by starts that were not its own](generation-judged-by-older-starts.md)
 - [`onFailure: hold` started the wrong release, or none](hold-starts-what-it-should-not.md)
@@ -554,6 +559,7 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A site that is reinstalled from 3.0 still loads a dump over live data](a-spec-on-its-way-reaches-a-reinstalled-site.md)
 
 ## Jobs and hooks
+- [By default, a paused machine woke with its run beside the next](paused-machine-makes-two-runs.md)
 - [A job's first scheduled run could be lost](first-scheduled-run-is-lost.md)
 - [A generation began while a scheduled run was open](generation-under-an-open-run.md)
 - [A job was misled about the apps that it needs](job-and-what-it-needs.md)

@@ -45,6 +45,8 @@ type Instance struct {
 	Former []string `cbor:"480,keyasint,omitempty"`
 	// Earlier hides those of the app's other instances on this machine.
 	Earlier mask.Mask `cbor:"-"`
+	// StartBy, unless it is 0, is the loop's Elapsed after which a runtime refuses to run the command.
+	StartBy time.Duration `cbor:"-"`
 	// CheckData, unless it is nil, fails if the app's data is no longer what the agent inspected. A runtime
 	// that keeps data calls it, off the loop, once all directories are made, and refuses the start if it fails.
 	CheckData func() error `cbor:"-"`

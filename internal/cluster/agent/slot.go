@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"strconv"
+	"time"
 
 	"lodestar/internal/cluster/known"
 	"lodestar/internal/cluster/order"
@@ -111,7 +112,10 @@ type slot struct {
 	aside    *aside
 	data     data
 	odometer odometer
-	restore  restore
+	// startBy is the last start's Instance.StartBy, and lateStarts counts those in a row that have missed theirs.
+	startBy    time.Duration
+	lateStarts int
+	restore    restore
 	// withdrawing is set during a try, and the rest after a failed one.
 	withdrawing     bool
 	withdrawalStuck string
@@ -485,10 +489,12 @@ func (s *slot) permit(controller int, permit order.Permit) {
 }
 
 func (s *slot) startInstance(generation uint64) {
+	// A machine on which every start is that slow must still get its app up.
+	s.startBy = s.launch.files.checked + s.agent.wall(order.StartWithin)<<min(s.lateStarts, mostLateStarts)
 	s.Generation, s.launch, s.trial.refusal, s.edited = generation, nil, "", true
 	s.restore.restored = false
 	started := s.describe(generation, s.Version, s.granted)
-	started.Former, started.UndoesSince = s.former, s.undoesSince
+	started.Former, started.UndoesSince, started.StartBy = s.former, s.undoesSince, s.startBy
 	started.Abandon = s.Abandon == started.Generation
 	started.Rollback, started.Reverts, started.Good = s.rollback, s.reverts, s.isLastGood(s.Version)
 	started.UndoesFailure = started.Rollback && started.Good && s.Settled.Generation < started.Generation

@@ -26,6 +26,9 @@ const (
 	refusalRetry = 5 * time.Second
 )
 
+// mostLateStarts bounds how often the time for a start doubles.
+const mostLateStarts = 10
+
 // RoomChecker is a Runtime that can tell ahead that a start would fail for want
 // of room. The instance that it would replace is then left running.
 type RoomChecker interface {

@@ -76,6 +76,11 @@ func (s *slot) hear(event Event) {
 	} else {
 		s.recordOutdated(s.instance, event)
 	}
+	if !event.Refused && !event.Ending {
+		s.lateStarts = 0
+	} else if event.Exited && s.agent.loop.Elapsed() > s.startBy {
+		s.lateStarts++
+	}
 	if event.Exited {
 		s.agent.freePort(s.instance.version.Spec.Port)
 		if s.instance.stopping {

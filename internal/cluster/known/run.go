@@ -40,7 +40,7 @@ func TermsOf(job *order.Version) Terms {
 	if job == nil {
 		return Terms{}
 	}
-	return Terms{Timeout: job.Spec.AsRun().Hooks.Timeout, Stop: job.Spec.Stop.Period(), Waits: job.Spec.OnSilence == spec.Wait}
+	return Terms{Timeout: job.Spec.AsRun().Hooks.Timeout, Stop: job.Spec.Stop.Period(), Waits: job.Spec.Schedule != "" && job.Spec.OnSilence != spec.GiveUp}
 }
 
 func (r Run) compare(o Run) int {

@@ -43,7 +43,7 @@ func (v *View) dataAway(seats []*Slot) bool {
 	})
 }
 
-// AwaitedRun says so if a job with onSilence: wait is kept waiting by a machine, once that has lasted.
+// AwaitedRun says so if a scheduled job is kept waiting by a machine, once that has lasted.
 func (v *View) AwaitedRun() string {
 	run := v.Known.Run
 	if run.Runs.State != message.RunOpen || !cmp.Or(run.Terms, known.TermsOf(v.Record.InForce())).Waits {

@@ -21,6 +21,8 @@ const (
 	nothingUnreported unknown = iota
 	// unreportedHooks is for one that has a record, which may be old. Each hook may have run, and each request been served.
 	unreportedHooks
+	// unreportedNewer is unreportedHooks, and each generation that is newer than the record may also have begun.
+	unreportedNewer
 	// allButUpgrade is unreportedHooks for the upgrade, and unreportedStarts for the apps that an older program has not seen.
 	allButUpgrade
 	// unreportedStarts is for one that has none. Each generation may also have begun, so nothing older starts.
@@ -58,7 +60,8 @@ func toldOfApp(own known.App, floor message.Floor, epoch uint64, assumed unknown
 	}
 	// A record that lacks something which the ground has seen is as good as none.
 	lacks := floor.Reported > own.Begun.Generation || floor.Settled > own.Settled.Generation || floor.Purge > own.Purge
-	if lacks || unrecorded {
+	mayLack := assumed == unreportedNewer && floor.Generation > own.Begun.Generation && floor.App != spec.SelfApp
+	if lacks || mayLack || unrecorded {
 		news = news.Extend(app.Declared(floor, epoch))
 	}
 	if failure, forgotten := forgottenFailure(own, floor); forgotten {

@@ -116,6 +116,8 @@ func (o *Office) resolveDoubt(answer message.Epoch, done func()) {
 	assumed := unreportedHooks
 	if owesRest(o.keeper) || hasOlderDoubt(o) {
 		assumed = allButUpgrade
+	} else if doubt.BarsStarts() {
+		assumed = unreportedNewer
 	}
 	news := told(o.keeper, answer, assumed)
 	news.Site.Controls = known.Controls{} // the site may have changed its own since, so they are weighed one by one

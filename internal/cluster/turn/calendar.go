@@ -4,10 +4,7 @@ import (
 	"maps"
 	"slices"
 
-	"lodestar/internal/cluster/order"
-	"lodestar/internal/cluster/place"
 	"lodestar/internal/protocol/message"
-	"lodestar/internal/protocol/spec"
 )
 
 // untimely says what in the calendar keeps a waiting intent from beginning now, if anything.
@@ -21,11 +18,6 @@ func (v *View) untimely(intent message.Intent) (reason message.Reason, waits boo
 		return reason, true
 	}
 	work := r.WorkOf(intent, v.Place.Size)
-	// After a loss nothing older may start, so an app that is down would stay so until its window.
-	serves := func(s *place.Slot) bool { return s.Phase >= order.Healthy }
-	if r.Behind() && !slices.ContainsFunc(v.Place.Present(), serves) {
-		work.Window = spec.Window{}
-	}
 	// Its group starts in turn, and a freeze must not fall between a migration and the app that needs it.
 	for name, member := range intent.Ties.Group {
 		if other := v.Place.Apps[name]; other != nil && name != r.App {

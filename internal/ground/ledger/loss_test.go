@@ -3,6 +3,7 @@ package ledger_test
 import (
 	"maps"
 	"testing"
+	"time"
 
 	"lodestar/api"
 	"lodestar/internal/ground/ledger"
@@ -136,6 +137,27 @@ func TestAnOutcomeThatTheLedgerConfirmedAndForgotIsUnknown(t *testing.T) {
 		d.Submit(lt.Deploy(2, "a"))
 		d.Submit(lt.Deploy(3, "a"))
 		d.Hear("a", message.Report{Confirmed: confirmed, Apps: []message.AppStatus{{App: lt.App, Generation: 3, State: message.Running}}})
+		equal(t, "lost", step(d, "a", 2).Lost, lost)
+	}
+}
+
+func TestAnAnswerThatAClusterHasNotUsedLosesNoOutcome(t *testing.T) {
+	t.Parallel()
+	for gaps, lost := range map[uint64]bool{7: false, 9: true, 0: true} {
+		d := lt.New()
+		hear := func(epoch, gaps, generation uint64) {
+			d.Now = d.Now.Add(time.Hour)
+			d.Hear("a", message.Report{Epoch: epoch, Gaps: gaps, Apps: []message.AppStatus{{App: lt.App, Generation: generation, State: message.Running}}})
+			d.Now = d.Now.Add(time.Hour)
+		}
+		d.Submit(lt.Deploy(1, "a"))
+		hear(1, 0, 1)
+		d.Do(epochRequest(d, 1, 1))
+		hear(2, 7, 1)
+		d.Submit(lt.Deploy(2, "a"))
+		d.Submit(lt.Deploy(3, "a"))
+		d.Do(epochRequest(d, 2, 2))
+		hear(3, gaps, 3)
 		equal(t, "lost", step(d, "a", 2).Lost, lost)
 	}
 }

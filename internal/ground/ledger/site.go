@@ -50,6 +50,8 @@ type Site struct {
 	Answered int64 `cbor:"221,keyasint,omitempty"`
 	// Forgot is when a report last showed that it had lost some of its record. The same holds of that.
 	Forgot int64 `cbor:"810,keyasint,omitempty"`
+	// Gaps is the last that a report has had.
+	Gaps KnownGaps `cbor:"1010,keyasint,omitzero"`
 	// Emptied is the last disk that asked for an epoch.
 	Emptied EmptiedDisk `cbor:"811,keyasint,omitzero"`
 	// Regressed is the last epoch in which it reported an app below an earlier report of that epoch.

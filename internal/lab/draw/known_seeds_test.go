@@ -22,14 +22,6 @@ func TestKnownBugTheOpenSeedsKeepThePromises(t *testing.T) {
 	}
 }
 
-func TestLimitAnAppThatIsDownAfterALossWaitsForItsWindow(t *testing.T) {
-	for _, finding := range showsABreach(t, "41900589") {
-		if !strings.HasSuffix(finding.Text, "began outside its window") {
-			t.Errorf("the limit does not cover this: %v", finding)
-		}
-	}
-}
-
 func TestLimitALoneComputerThatIsPutBackMayLeaveNoTraceOfAGeneration(t *testing.T) {
 	for _, finding := range showsABreach(t, "77000968") {
 		if !strings.HasSuffix(finding.Text, "superseded, but it ran") {

@@ -66,8 +66,8 @@ func SpecOf(deploy *usage.Given) (app spec.App, secrets spec.Secrets) {
 	if s.Container {
 		app.Runtime, app.User = spec.Container, "app"
 	}
-	if s.WaitsOnSilence {
-		app.OnSilence = spec.Wait
+	if s.Every > 0 && !s.WaitsOnSilence {
+		app.OnSilence = spec.GiveUp
 	}
 	if s.Every > 0 {
 		app.Schedule = spec.Schedule(fmt.Sprintf("*/%d * * * *", s.Every))

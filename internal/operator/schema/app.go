@@ -107,7 +107,7 @@ var appKeys = map[string]string{
 	"spec.capabilities": "Such as `[NET_RAW]`.",
 	"spec.schedule":     "When a job runs: cron's five fields, in UTC.",
 	"spec.timeout":      "How long a job's run may take; default `1h`.",
-	"spec.onSilence": "What follows a scheduled run whose machine goes silent: `giveUp` (the default) or `wait`.\n\n" +
+	"spec.onSilence": "What follows a scheduled run whose machine goes silent: `wait` (the default) or `giveUp`.\n\n" +
 		"`giveUp` takes the run for ended once its `timeout` has passed, with an unknown outcome. " +
 		"`wait` starts no further run or generation until the machine is back, or retired.",
 }

@@ -122,5 +122,5 @@ func (a App) checkJob() error {
 	if a.NextRun(time.Unix(0, 0)).IsZero() {
 		return yamlfile.Field("spec.schedule", "no date matches %q", a.Schedule)
 	}
-	return oneOf("spec.onSilence", cmp.Or(a.OnSilence, GiveUp), GiveUp, Wait)
+	return oneOf("spec.onSilence", cmp.Or(a.OnSilence, Wait), GiveUp, Wait)
 }

@@ -108,6 +108,9 @@ func (in *instance) start() error {
 	in.StopSignal, in.request = plan.Signal, plan.Request
 	in.request.Mask, in.request.Mark, in.request.IsWork = launch.Mask(), in.mark(), launch.Hook
 	in.request.Log, in.request.Outcome, in.request.Grace = in.logPath(), in.outcomePath(), launch.Spec.Stop.Period()
+	if l, by := r.config.Loop, in.Instance.StartBy; by != 0 {
+		in.request.Expires = max(1, shim.Uptime()+time.Duration(float64(by-l.Elapsed())/l.Speed()))
+	}
 	in.request.Memory = int64(launch.Spec.Resources.Memory)
 	if in.request.Memory != 0 {
 		in.Cgroup = cgroup.Of(launch.ID)
@@ -347,7 +350,7 @@ func (in *instance) judge() (lost, refused bool, problem string) {
 	case o.Problem != "" && in.request.Kind != shim.Container && isNoExec(in.launch().Files):
 		return false, errors.Is(o.Errno, unix.EACCES), o.Problem + "; this machine's data directory is mounted noexec"
 	default:
-		return false, Exhausted(o.Errno), o.Problem
+		return false, Exhausted(o.Errno) || errors.Is(o.Errno, unix.ETIME), o.Problem
 	}
 }
 

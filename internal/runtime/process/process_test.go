@@ -178,6 +178,18 @@ func TestProgramThatCannotStartSaysWhy(t *testing.T) {
 	}
 }
 
+func TestACommandIsNotStartedOnceItsPermitHasExpired(t *testing.T) {
+	r := newRig(t)
+	late, timely := script("late", "true"), script("timely", "true")
+	late.StartBy, timely.StartBy = 1, time.Hour
+	for _, instance := range []agent.Instance{late, timely} {
+		r.Start(instance)
+		if exit, refused := r.awaitExit(instance.ID), instance.ID == late.ID; exit.Refused != refused || strings.Contains(exit.Problem, "stalled") != refused {
+			t.Errorf("%s: %+v", instance.ID, exit)
+		}
+	}
+}
+
 func TestMachineThatCannotRecordAnInstanceRefusesIt(t *testing.T) {
 	r := newRig(t)
 	if err := os.Remove(r.Own("instances")); err != nil {

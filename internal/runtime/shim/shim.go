@@ -90,6 +90,8 @@ type Request struct {
 	Grace  time.Duration
 	// Timeout, unless it is 0, stops the command whether or not any agent is there.
 	Timeout time.Duration
+	// Expires, unless it is 0, is the Uptime after which the command is not started.
+	Expires time.Duration
 	// IsWork is set for a hook or a job, whose success says that what it sent has been passed on.
 	IsWork bool
 	// Guarded, unless it is empty, is a directory. The command is killed once a disk is mounted on, above or below that.

@@ -30,6 +30,15 @@ func OnDoomedThread(f func() error) error {
 	return <-result
 }
 
+var errExpired = fmt.Errorf("the machine stalled for too long after its start was allowed: %w", unix.ETIME)
+
+// Uptime is the same in every process, and goes on while the machine sleeps.
+func Uptime() time.Duration {
+	var now unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &now) // every supported kernel has it
+	return time.Duration(now.Nano())
+}
+
 // spawn starts the command's first process, as the leader of a new session.
 func spawn(r Request, output *os.File) (pid int, err error) {
 	if r.Path == "" {
@@ -101,6 +110,9 @@ func spawn(r Request, output *os.File) (pid int, err error) {
 		// One of the agent's forks can briefly hold a new file open for writing.
 		const mostAttempts = 8
 		for attempt := 0; ; attempt++ {
+			if r.Expires != 0 && Uptime() > r.Expires {
+				return errExpired
+			}
 			if pid, err = syscall.ForkExec(r.Path, r.Args, child); !errors.Is(err, unix.ETXTBSY) || attempt == mostAttempts {
 				return explain(r, err)
 			}
