@@ -75,6 +75,7 @@ const (
 	WaitCanary           WaitKind = "canary"
 	WaitCanaryProbation  WaitKind = "canary-probation"
 	WaitCanaryRun        WaitKind = "canary-run"
+	WaitCanaryBrief      WaitKind = "canary-brief"
 	WaitCanaryFailed     WaitKind = "canary-failed"
 	WaitCanaryUnhealthy  WaitKind = "canary-unhealthy"
 	WaitCanaryTakenBack  WaitKind = "canary-taken-back"
@@ -141,7 +142,7 @@ func (w Wait) WaveIsHalted() bool { return w.Behind == 0 && w.Kind.haltsWave() }
 
 func (k WaitKind) haltsWave() bool {
 	switch k {
-	case WaitCanaryFailed, WaitCanaryUnhealthy, WaitCanaryTakenBack, WaitCanarySuperseded, WaitCanaryStranded, WaitCanaryRetired, WaitPartnerHalted:
+	case WaitCanaryFailed, WaitCanaryUnhealthy, WaitCanaryTakenBack, WaitCanarySuperseded, WaitCanaryStranded, WaitCanaryRetired, WaitCanaryBrief, WaitPartnerHalted:
 		return true
 	}
 	return false
@@ -234,6 +235,8 @@ func (w Wait) words() string {
 		return "it waits for the end of its probation on " + w.canaries()
 	case WaitCanaryRun:
 		return "it waits for a successful run on " + w.canaries()
+	case WaitCanaryBrief:
+		return fmt.Sprintf("no instance ran unbroken for its probation on %s, so wave %d waits for an operator to promote it", w.canaries(), w.Wave)
 	case WaitCanaryFailed:
 		return "it failed on " + w.canaries()
 	case WaitCanaryUnhealthy:

@@ -97,7 +97,10 @@ func (p *probationer) review(slots []*place.Slot) bool {
 	case !r.OnProbation():
 		c.change(a, func(r *app.Record) { p.endComparison(r, finding.Charge) })
 	case finding.Passes:
-		c.change(a, func(r *app.Record) { r.PassProbation(c.now()) })
+		c.change(a, func(r *app.Record) {
+			r.PassProbation(c.now())
+			r.Probation.Overtime = judge.Overtime()
+		})
 	default:
 		c.change(a, func(r *app.Record) {
 			c.keepLog(r, finding.Charge.Machine, &finding.Charge.Failure)
@@ -148,6 +151,8 @@ func (p *probationer) endComparison(r *app.Record, charge *probation.Charge) {
 
 // describe adds the probation to an app's status, or what followed its failure.
 func (p *probationer) describe(status *message.AppStatus) {
+	progress := p.a.Record.Progress()
+	status.Brief = progress.Stage == known.Passed && progress.Overtime > 0
 	if r := p.a.Record; r.OnProbation() {
 		status.Unproven = true
 		if r.JudgedByUsers() {

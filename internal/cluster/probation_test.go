@@ -8,7 +8,6 @@ import (
 
 	"lodestar/internal/cluster/agent"
 	"lodestar/internal/logbook/scrape"
-	"lodestar/internal/platform/knownbug"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 )
@@ -415,10 +414,15 @@ func TestPowerCutsPassNoReleaseThroughALongProbation(t *testing.T) {
 }
 
 // A sound release at a site that never stays up leaves the same record, and must pass.
-func TestLimitEndlessPowerCutsPassNoRelease(t *testing.T) {
+func TestEndlessPowerCutsPassAReleaseButOpenNoWave(t *testing.T) {
 	t.Parallel()
-	_, passed := passesBetweenPowerCuts(t, 3, 5*time.Hour, 11)
-	knownbug.ShowsIf(t, passed, "it has passed, and no instance has lasted for half of the time")
+	s, passed := passesBetweenPowerCuts(t, 3, 5*time.Hour, 11)
+	s.powerCut()
+	s.startAll()
+	equal(t, "a wave opened", s.live(time.Hour), false)
+	equal(t, "whether it has passed, and on brief runs", passed && s.status().Brief, true)
+	s.pass(onProbation(2, "b", 3))
+	equal(t, "whether the next passes so", s.status().Brief, false)
 }
 
 func TestANewLeaderGoesOnCountingARunThatIsNotYetTheLongest(t *testing.T) {

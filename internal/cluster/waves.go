@@ -26,7 +26,7 @@ func (a *tracked) succeeded(generation uint64) bool {
 func (c *Controller) postSuccesses(report message.Report) {
 	ailing := map[string]bool{}
 	for _, status := range report.Apps {
-		unproven := status.Unproven || status.Runs.Failing || status.Stuck
+		unproven := status.Unproven || status.Brief || status.Runs.Failing || status.Stuck
 		ailing[status.App] = status.Down() || report.Crashing(status) || unproven
 	}
 	ticketed := slices.DeleteFunc(slices.Clone(c.sorted), func(a *tracked) bool { return len(a.Known.Followers) == 0 })

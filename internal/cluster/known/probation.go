@@ -23,7 +23,7 @@ type Probation struct {
 	// Lasting identifies the longest run that still goes on, and Lasted is its length. Compare ignores them.
 	Lasting uint64        `cbor:"490,keyasint,omitempty"`
 	Lasted  time.Duration `cbor:"493,keyasint,omitempty"`
-	// Overtime is the running time beyond the probation in which it has waited for such an instance.
+	// Overtime is the running time beyond the probation in which it has waited for such an instance. It stays once it has Passed only if none came.
 	Overtime time.Duration `cbor:"491,keyasint,omitempty"`
 	// Instances is the most that have been seen at once. After a power cut, they return one by one.
 	Instances int `cbor:"492,keyasint,omitempty"`

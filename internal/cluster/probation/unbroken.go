@@ -11,14 +11,26 @@ import (
 // Runs that power cuts have ended early add up to no evidence against a crash that comes later.
 // So some instance must also have lasted, for as long as one does with no fault unless the release fails for its exits.
 
-// unbroken is that time, to within a review. Where there are enough instances, one exit of each fails the release.
-func (j *Judge) unbroken() time.Duration {
+// conclusive is that time, to within a review. Where there are enough instances, one exit of each fails the release.
+func (j *Judge) conclusive() time.Duration {
 	rounds := (order.MostExits-1)/max(1, j.progress.Instances) + 1
-	needed := min(j.length()/time.Duration(rounds), j.length()-j.tick())
+	return min(j.length()/time.Duration(rounds), j.length()-j.tick())
+}
+
+// unbroken is the run that the release needs by now in order to pass.
+func (j *Judge) unbroken() time.Duration {
 	if j.progress.Overtime >= j.mostOvertime() {
-		return min(needed, steady)
+		return min(j.conclusive(), steady)
 	}
-	return needed
+	return j.conclusive()
+}
+
+// Overtime is that of a release which passes with no conclusive run, and otherwise zero.
+func (j *Judge) Overtime() time.Duration {
+	if j.progress.Overtime < j.mostOvertime() || j.progress.Longest >= j.conclusive() {
+		return 0
+	}
+	return j.progress.Overtime
 }
 
 // mostOvertime bounds the wait for a run of over an hour. A site that is switched off each night has no run of a day.

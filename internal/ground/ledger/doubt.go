@@ -91,7 +91,7 @@ func doubtOf(step Step, status message.AppStatus, report message.Report) Doubt {
 	switch restarted := status.Restarting && !status.GivesCause(); {
 	case down && !restarted, crashing, runsFail:
 		return ailing
-	case down, status.Unproven, status.Runs.Failing:
+	case down, status.Unproven, status.Brief, status.Runs.Failing:
 		return unproven
 	}
 	return 0

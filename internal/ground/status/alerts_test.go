@@ -174,6 +174,17 @@ func TestAStuckRolloutHasNoETA(t *testing.T) {
 	}
 }
 
+func TestACanaryThatPassedOnBriefRunsHaltsItsWave(t *testing.T) {
+	t.Parallel()
+	r, submission, passed := newRelayed(t), lt.Deploy(1, "a", "b"), app(1, message.Running, 3, "")
+	submission.Waves, passed[0].Brief = &api.Waves{First: []api.Targets{lt.On("a")}}, true
+	r.Submit(submission)
+	r.Hear("a", message.Report{Apps: passed})
+	if alert := r.want("rollout-halted/nav on b")[0]; !strings.Contains(alert.Message, "no instance ran unbroken") {
+		t.Errorf("%+v", alert)
+	}
+}
+
 func TestAFailedCanaryExplainsItsHaltedWave(t *testing.T) {
 	t.Parallel()
 	r := newRelayed(t)

@@ -222,6 +222,10 @@ func (v View) waveWait(app string, generation ledger.Generation) api.Wait {
 		wait.Halted = wait.WaveIsHalted()
 		return wait
 	}
+	brief := slices.DeleteFunc(slices.Clone(progress.Unproven), func(cluster string) bool {
+		pair := v.Ledger.Pair(cluster, app)
+		return pair == nil || !pair.Reported().Brief
+	})
 	areAll := func(canaries []string) bool { return len(canaries) > 0 && len(canaries) == len(progress.Silent) }
 	tooMany := func(canaries []string) bool {
 		return len(canaries) > waves.Tolerate || !progress.Proven && areAll(canaries)
@@ -241,6 +245,8 @@ func (v View) waveWait(app string, generation ledger.Generation) api.Wait {
 		return on(api.WaitCanaryRetired, progress.Retired)
 	case waves.Manual && progress.Proven && len(progress.Silent) <= waves.Tolerate:
 		return api.Wait{Kind: api.WaitPromotion, Wave: waves.Open + 1, Halted: true}
+	case tooMany(brief):
+		return on(api.WaitCanaryBrief, brief)
 	case areAll(progress.Unproven) && (generation.Spec.Rollout.Probation > 0 || generation.Spec.IsFiles()):
 		return on(api.WaitCanaryProbation, progress.Unproven)
 	case areAll(progress.Unproven):
