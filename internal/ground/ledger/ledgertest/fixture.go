@@ -85,6 +85,7 @@ func (d *Fixture) Do(command ledger.Command) ledger.Result {
 	if heard := command.Report; heard != nil && heard.Body.Version == "" {
 		heard.Body.Program = level.Top
 	}
+	d.checkShared()
 	command.Time = d.Now.Unix()
 	result := d.Commit(d.State, command.Encode())
 	if result.Fault != nil {
