@@ -116,7 +116,7 @@ func (o *Office) resolveDoubt(answer message.Epoch, done func()) {
 	assumed := unreportedHooks
 	if owesRest(o.keeper) || hasOlderDoubt(o) {
 		assumed = allButUpgrade
-	} else if doubt.BarsStarts() {
+	} else if doubt.BarsStarts() && !doubt.WentBack {
 		assumed = unreportedNewer
 	}
 	news := told(o.keeper, answer, assumed)
