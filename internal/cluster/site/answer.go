@@ -60,7 +60,8 @@ func toldOfApp(own known.App, floor message.Floor, epoch uint64, assumed unknown
 	}
 	// A record that lacks something which the ground has seen is as good as none.
 	lacks := floor.Reported > own.Begun.Generation || floor.Settled > own.Settled.Generation || floor.Purge > own.Purge
-	mayLack := assumed == unreportedNewer && floor.Generation > own.Begun.Generation && floor.App != spec.SelfApp
+	// A restored ground that has had no report gives a floor above all that it has saved, which would keep every app down.
+	mayLack := assumed == unreportedNewer && floor.Reported != 0 && floor.Generation > own.Begun.Generation && floor.App != spec.SelfApp
 	if lacks || mayLack || unrecorded {
 		news = news.Extend(app.Declared(floor, epoch))
 	}

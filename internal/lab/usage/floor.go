@@ -30,7 +30,7 @@ func (p *placement) mayHaveForgottenFloor(floor uint64) bool {
 	if in == nil {
 		return p.lostAtBothEnds(stated)
 	}
-	return p.mayHaveRebuiltSince(in, stated)
+	return p.mayHaveRebuiltSince(in, stated) || p.overridden(in.From, stated)
 }
 
 // lostAtBothEnds reports whether, by some time, a restored ground has had to rebuild the cluster's record, and had shown no report from before that.
