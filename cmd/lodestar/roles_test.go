@@ -89,7 +89,7 @@ func TestSecretsAreNotSealedForADeployThatCannotBeSaved(t *testing.T) {
 	t.Parallel()
 	home, fleet := t.TempDir(), "ground: {node: 1, addresses: "+addresses()+"}\nclusters:\n"
 	var clusters []string
-	for i := range 40 {
+	for i := range 41 {
 		clusters = append(clusters, fmt.Sprint("c", i))
 		fleet += fmt.Sprintf("  - {name: c%d, node: %d, machines: 1, quota: 1MB, addresses: %s}\n", i, i+2, addresses())
 	}

@@ -13,7 +13,7 @@ import (
 // A new key of a spec fails this test until it is drawn.
 func TestSeedsDrawEveryKeyAndEveryFlag(t *testing.T) {
 	t.Parallel()
-	set := map[string]bool{"App.Sealed": true, "App.Derived": true, "App.Signature": true, "App.Lacks": true, "App.Used": true, "App.Stamp": true} // no file has these
+	set := map[string]bool{"App.Sealed": true, "App.Derived": true, "App.Signature": true, "App.Lacks": true, "App.Used": true, "App.Stamp": true, "App.Fix": true} // no file has these
 	// It is true only of a dead machine, so the operator on call and an override say it as a seed plays.
 	set["Command.SwitchedOff"] = true
 	note := func(value any) {

@@ -30,7 +30,7 @@ var fields = []struct {
 	{alike, true, "Runtime Stateful Job"},
 	{file, true, `Env Port Discover User Hosts Publish Team Files Stop.Grace Devices Capabilities Schedule Timeout OnSilence Logs Outbox
 		Rollout.MaxUnavailable Rollout.MaxSurge Rollout.MinHealthy Rollout.Deadline Rollout.OnFailure Rollout.Probation Rollout.Window Rollout.Hotfix Rollout.SendAhead`},
-	{file, false, "Replicas Machines Resources Overrides Sealed Signature Lacks Derived.FillsEnv Derived.BothDays"},
+	{file, false, "Replicas Machines Resources Overrides Sealed Signature Lacks Fix Derived.FillsEnv Derived.BothDays"},
 	{running, true, "Command Args WorkingDir Health Hooks Needs Uses Restore Metrics Stop.Signal Rollout.FailIf Volumes"},
 	{running, false, "Used Stamp Derived.Foreign Derived.HasClaims"},
 	{either, false, "Derived.Adapts Derived.LikeDocker"},
