@@ -9,3 +9,5 @@
 **Cost.** Such a refusal takes one more write, and is final for its request id, like any other.
 
 **Test.** `TestARequestThatOneReplicaRefusesIsSavedByNoOther`, `TestAFollowerSavesADeployThatNoEntryHolds`, `TestEqualSpecsAreSentAndStoredOnceWhereEveryReplicaReadsThat`.
+
+**The simulated operator.** Four of the first 500 seeds, and the saved 3019261, then failed: after `keys resume`, their operator repeated a refused deploy under the same id, and got its first answer. No safe rule tells such a repeat from a late copy of the first attempt. The operator now takes a new id there, as it did after a refusal for quota. The checker is unchanged, and the deploy must still be saved.

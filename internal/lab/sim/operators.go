@@ -85,9 +85,7 @@ func (r *run) submit(op *scenario.Op, done func(play.Answer)) {
 		n.ground.Submit(operator, r.neverAhead.mark(submission), func(saved api.Saved, err error) {
 			if (owedResume || r.owesResume) && (len(submission.Secrets) > 0 && asksToResumeKeys(err) || doubtsQuota(err)) {
 				r.resumeKeys(n)
-				if doubtsQuota(err) {
-					r.resubmitted[op] = fmt.Sprint("op-", op.Line, "-at-", r.now().Milliseconds())
-				}
+				r.resubmitted[op] = fmt.Sprint("op-", op.Line, "-at-", r.now().Milliseconds()) // a refusal is final for its id
 				finish(play.Answer{})
 				return
 			}
