@@ -12,3 +12,9 @@ func (c Caller) InDryRun() Caller {
 	}
 	return c
 }
+
+// MayGuess reports whether the caller may learn if a value is an app's secret. Whoever can deploy there can have the app print it.
+func (c Caller) MayGuess(app string, clusters []string) bool {
+	c.Grants = slices.DeleteFunc(slices.Clone(c.Grants), func(grant Grant) bool { return grant.DryRuns })
+	return c.Check(Deployer, app, clusters) == nil
+}

@@ -97,6 +97,8 @@ type SiteKeys struct {
 	Heard *time.Time `json:"heard"`
 	// Upgraded names the sites, of this one and those that rely on its key, whose installed packages may be older than their programs.
 	Upgraded []string `json:"upgraded,omitempty"`
+	// Restored is set if the ground has ever been vouched for, and so may have forgotten the site's ticket or its reports.
+	Restored bool `json:"restored,omitempty"`
 	// Entry is the charter's, Statements are all about the site's keys, and Kit is for a ticket. Each is CBOR.
 	Entry      []byte `json:"entry"`
 	Statements []byte `json:"statements"`

@@ -42,7 +42,11 @@ func TestATokenForDryRunsNeedsNoSecret(t *testing.T) {
 	file, key := writeApplied(t, dir, "web", onMars, secrets), write(t, filepath.Join(dir, "keys/mars"), "of mars")
 	apply, review := "apply --set all -f "+dir, s.as("review", "viewer --dry-runs")
 	s.with("COMMON=sesame").run(apply, 0)
-	review.with("COMMON=another").run(apply+" --dry-run", 0, "secrets.COMMON")
+	s.with("COMMON=another").run(apply+" --dry-run", 0, "secrets.COMMON")
+	review.with("COMMON=another").run(apply+" --dry-run", 0, "1 unchanged")
+	if said := review.with("COMMON=another").run("deploy --dry-run -f "+file, 0); strings.Contains(said, "secrets.COMMON") {
+		t.Errorf("it is told that its guess is wrong:\n%s", said)
+	}
 
 	must(0, os.Remove(key))
 	review.run(apply+" --dry-run", 0, "taken to be unchanged", "1 unchanged")
@@ -56,4 +60,18 @@ func TestATokenForDryRunsNeedsNoSecret(t *testing.T) {
 	}
 	write(t, key, spec.Unread)
 	s.with("COMMON=sesame", "NEW=one").run(apply, 2, "only a dry run allows")
+}
+
+func TestAReleaseWithAnotherClustersSecretIsRefused(t *testing.T) {
+	t.Parallel()
+	s, dir := newStation(t), t.TempDir()
+	file := writeApplied(t, dir, "web", "{clusters: [mars]}", "  secrets: {OWN: {file: keys/$(LODESTAR_CLUSTER)}}\n  overrides: [{clusters: [moon], secrets: {MORE: {env: MORE}}}]\n")
+	write(t, filepath.Join(dir, "keys/mars"), "of mars")
+	write(t, filepath.Join(dir, "keys/moon"), "of the moon")
+	for secret, value := range map[string]string{"OWN": "of the moon", "MORE": "sesame"} {
+		write(t, filepath.Join(dir, "files", "copy"), value)
+		for _, line := range []string{"deploy -f " + file, "send-ahead -f " + file, "apply --set all -f " + dir} {
+			s.with("MORE=sesame").run(line, 2, "holds the secret "+secret)
+		}
+	}
 }

@@ -205,6 +205,10 @@ type tracked struct {
 // the loop. It fails on state from a newer version.
 func New(config Config) (*Controller, error) {
 	return start(config, config.Node, func(c *Controller) arrivals {
+		config.Node.Keys.OnRekey(func() {
+			c.outbox.Resend()
+			c.controls.resendFiles()
+		})
 		in := intake.New(config.Loop, config.Node, config.Depot, c.holdings.now)
 		in.OnApply, in.Share, in.Terms = c.expect, c.holdings.share, lending{c}.terms
 		return in

@@ -254,6 +254,15 @@ func (d *controls) resend(e *oneOff) {
 	}
 }
 
+// resendFiles is for when the site has a new key, since its neighbours drop what the last one signed.
+func (d *controls) resendFiles() {
+	for _, e := range slices.Clone(d.oneOffs) {
+		if e.fetch != nil && e.fetch.sending() {
+			d.resend(e)
+		}
+	}
+}
+
 // hearOfFiles takes what a receipt says of the files under way.
 func (d *controls) hearOfFiles(receipt message.Receipt) {
 	d.receipt = receipt

@@ -48,7 +48,7 @@ func (g *Ground) compareAll(caller api.Caller, comparison api.Comparison, sameCo
 			difference := g.compare(view.Ledger, caller, deploy, sameCommit)
 			if difference.Refusal == nil {
 				addLostReleases(view, &difference)
-				difference.Warnings = g.warningsOf(view, deploy, difference.Differing)
+				difference.Warnings = g.warningsOf(view, asComparable(caller, deploy, difference.Targeted), difference.Differing)
 				g.warnUnsigned(view.Ledger, deploy, &difference)
 				warnUnheard(view.Ledger, &difference)
 				batch = append(batch, ledger.Proposal{App: deploy.App, Spec: deploy.Spec, Clusters: difference.Differing})
@@ -93,7 +93,6 @@ func (g *Ground) compare(book *ledger.Ledger, caller api.Caller, deploy api.Subm
 		difference.Refusal = api.Errorf(api.NotFound, "no cluster has those labels or names; `lodestar clusters` lists them")
 		return difference
 	}
-	// Only a deployer may ask, since the answer tells whether a guess at a secret is right.
 	clusters, refusal := book.Targets(deploy)
 	difference.Refusal = cmp.Or(refusal, caller.CheckTargets(deploy.App, clusters, deploy.Targets.Clusters), checkOwnValues(book, deploy, clusters))
 	if difference.Refusal != nil {
@@ -101,7 +100,7 @@ func (g *Ground) compare(book *ledger.Ledger, caller api.Caller, deploy api.Subm
 	}
 	difference.Targeted, difference.Newest = clusters, book.Latest(deploy.App)
 	var given ledger.Generation
-	given.Fingerprints, given.OwnFingerprints = g.fingerprints(book, deploy, clusters)
+	given.Fingerprints, given.OwnFingerprints = g.fingerprints(book, asComparable(caller, deploy, clusters), clusters)
 	origins, halted := map[uint64]ledger.Generation{}, map[uint64]bool{}
 	untried := map[string]uint64{}
 	for _, cluster := range clusters {

@@ -27,7 +27,7 @@ func examine(s *saving, next func(error)) {
 		submission, unnamed = g.ledger.Reuse(submission, clusters)
 	}
 	submit := ledger.Submit{Submission: submission, By: caller.Name, Running: running, Reuses: reuses, RelayOrGround: slices.ContainsFunc(clusters, g.ledger.Fleet().IsRelayOrGround)}
-	submit.Fingerprints, submit.OwnFingerprints = g.fingerprints(g.ledger, submission, clusters)
+	submit.Fingerprints, submit.OwnFingerprints = g.fingerprints(g.ledger, asComparable(caller, submission, clusters), clusters)
 	// The ledger does not check these, since its log may hold deploys from before the rules.
 	submit.Refused = cmp.Or(
 		caller.CheckTargets(submission.App, clusters, submission.Targets.Clusters), unnamed, caller.CheckPrivilege(submission.App, submission.Spec, clusters), g.checkNeeds(caller, submission, peers),

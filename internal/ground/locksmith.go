@@ -79,7 +79,12 @@ func (l *locksmith) review() {
 func (l *locksmith) file(term message.Stamp, untold, drawn []signing.Statement) {
 	g, taken := l.g, map[contact.Node]keyNews{}
 	l.returned = signing.Union(l.returned, g.config.Node.Keys.TakeReturned())
-	statements := slices.Concat(signing.Without(untold, l.told), drawn, l.returned)
+	// What is about a site that the backup lacks waits until the fleet has that again.
+	due := slices.DeleteFunc(slices.Clone(l.returned), func(s signing.Statement) bool {
+		site, aboutKeys := s.Site()
+		return aboutKeys && g.ledger.Fleet().Name(site) == ""
+	})
+	statements := slices.Concat(signing.Without(untold, l.told), drawn, due)
 	for _, site := range slices.Sorted(maps.Keys(l.news)) {
 		if len(taken) < filedTogether {
 			taken[site], statements = l.news[site], append(statements, l.news[site].statements...)
@@ -96,7 +101,7 @@ func (l *locksmith) file(term message.Stamp, untold, drawn []signing.Statement) 
 		default:
 			// The charter takes a moment to reach the ring, which would draw these again.
 			g.config.Keys.Learn(drawn)
-			l.told, l.returned = untold, nil
+			l.told, l.returned = untold, signing.Without(l.returned, due)
 			l.confirm(taken)
 		}
 	}

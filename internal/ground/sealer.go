@@ -19,7 +19,8 @@ func sealer(g *Ground) func(to contact.Node, label string, secret []byte) ([]byt
 	saved, adopted := g.ledger.Fleet().Charter, g.config.Node.Charter()
 	lagging := sync.OnceValue(func() map[contact.Node]bool { return restated(adopted, saved) })
 	return func(to contact.Node, label string, secret []byte) ([]byte, error) {
-		if lagging()[to] {
+		// A site's first key is not given to a later ticket, unless a member is there to hand it over.
+		if lagging()[to] || g.config.Keys.LeavesOrigin(to) {
 			return nil, api.Errorf(api.Unavailable, "its keys are being changed")
 		}
 		return g.config.Keys.Seal(to, label, secret)

@@ -34,6 +34,7 @@ func SiteKeys(g *Ground, caller api.Caller, query api.KeyQuery, done func([]api.
 			statements := signing.Union(stored.Statements, site.Statements)
 			answer := api.SiteKeys{Site: site.Name, Entry: wire.Encode(site), Statements: wire.Encode(statements), Upgraded: upgradedAround(book, site)}
 			answer.Keys, answer.Heard = status.KeysOf(view, site, stored)
+			answer.Restored = book.Reformed() != 0
 			roll := rules.Roll(site.Origin(), statements)
 			if key, exists := roll.InUse(groundRoll); exists && len(roll.Recipients()) > 0 {
 				answer.InUse, answer.Drawn = key.Key.String(), key.Version > 0

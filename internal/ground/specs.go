@@ -146,6 +146,25 @@ func (g *Ground) fingerprints(book *ledger.Ledger, deploy api.Submission, cluste
 	return common, own
 }
 
+// asComparable has every secret unread, for a caller who may not test guesses at them.
+func asComparable(caller api.Caller, deploy api.Submission, clusters []string) api.Submission {
+	if !deploy.HasSecrets() || caller.MayGuess(deploy.App, clusters) {
+		return deploy
+	}
+	unread := func(secrets spec.Secrets) spec.Secrets {
+		secrets = maps.Clone(secrets)
+		for name := range secrets {
+			secrets[name] = spec.Unread
+		}
+		return secrets
+	}
+	deploy.Secrets, deploy.ClusterSecrets = unread(deploy.Secrets), maps.Clone(deploy.ClusterSecrets)
+	for cluster, secrets := range deploy.ClusterSecrets {
+		deploy.ClusterSecrets[cluster] = unread(secrets)
+	}
+	return deploy
+}
+
 // wantedInPlaceOfUnread has the fingerprints that a cluster has now, of the secrets that a dry run lacks.
 func wantedInPlaceOfUnread(book *ledger.Ledger, deploy api.Submission, cluster string) ledger.Fingerprints {
 	pair, secrets := book.Pair(cluster, deploy.App), deploy.SecretsOn(cluster)

@@ -865,3 +865,6 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [Replacing a signer undid its revocations at a retired site](retired-site-loses-its-revocations.md)
 - [A ticket made the ground draw a key that a neighbour could not follow](ticket-cuts-off-an-unraised-neighbour.md)
 - [A relay's or the ground's pending key raised no alert, and `ticket-needed` never ended](alerts-about-keys-miss-or-never-end.md)
+- [A ticket, a second restore or a lack of links stranded a site](ticket-or-restore-strands-a-site.md)
+- [A rotation held up an outbox for 40 minutes of open links](rotation-holds-up-an-outbox.md)
+- [A secret was shipped, logged, or could be guessed](secret-is-shipped-or-shown.md)

@@ -138,3 +138,17 @@ func TestALossIsToldOnlyIfARestoredGroundLacksACrateThatTheSiteHasDeleted(t *tes
 		}
 	}
 }
+
+func TestPartsThatAnEarlierKeySignedAreSentAgainAtOnce(t *testing.T) {
+	t.Parallel()
+	l := newLoneDock()
+	l.ground.loses = 1000 // so no receipt lists the crate
+	l.store.Pack(message.Crate{Box: dumps, Order: 1}, []crate.File{simdepot.SizedFile("dump", 1, 1000)}, func(digest.Sum, error) {})
+	l.Run(10 * time.Minute)
+	sent := l.ground.parts
+	l.ground.process.Post(l.dock.Resend)
+	l.Run(time.Second)
+	if sent == 0 || l.ground.parts != 2*sent {
+		t.Errorf("%d parts were sent, and %d after the change of key", sent, l.ground.parts-sent)
+	}
+}

@@ -241,6 +241,23 @@ func (s *sender) resend(f *flight) {
 	s.remember(f)
 }
 
+// Resend is for when the site has a new key, since its neighbours drop the parts that the last one signed.
+func (d *Dock) Resend() {
+	s := d.sender
+	if s == nil {
+		return
+	}
+	for _, name := range s.inTurn() {
+		for _, f := range s.lines[name].flights {
+			if !f.stored.IsZero() {
+				f.handed, f.doublings = f.arrived, 0
+				s.resend(f)
+			}
+		}
+	}
+	d.Review()
+}
+
 func weight(patch message.CratePatch, index int) int64 {
 	return int64(max(leastPart, patch.PartLen(index)))
 }

@@ -181,3 +181,22 @@ func TestLimitACommittedFileStaysPrivateUnderUmask077(t *testing.T) {
 		return nil
 	})
 }
+
+func TestACommittedPrivateKeyIsNotOpenedToAll(t *testing.T) {
+	dir := checkOut(t, 0o077, ".git/config")
+	key := filepath.Join(dir, "app/site/index.html")
+	for _, text := range []string{"-----BEGIN OPENSSH PRIVATE KEY-----\n", `{"private_key": "-----BEGIN PRIVATE KEY-----\n`} {
+		if err := errors.Join(os.Chmod(key, 0o600), os.WriteFile(key, []byte(text+strings.Repeat("b3Bl", 16)), 0o600)); err != nil {
+			t.Fatal(err)
+		}
+		for _, mode := range []fs.FileMode{0o600, 0o400, 0o644} {
+			err := os.Chmod(key, mode)
+			if err == nil {
+				_, err = release.Read(t.Context(), dir, release.Discard)
+			}
+			if errors.Is(err, release.ErrInvalid) != (mode == 0o600) {
+				t.Errorf("%q with the mode %o: %v", text, mode, err)
+			}
+		}
+	}
+}

@@ -2,8 +2,11 @@ package release
 
 import (
 	"context"
+	"fmt"
+	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 )
 
@@ -35,6 +38,27 @@ func (c *checkouts) keepPrivate(ctx context.Context) {
 			return
 		}
 	}
+}
+
+// privateKey matches the start of one in PEM, also within JSON, and of Lodestar's own files of secrets.
+var privateKey = regexp.MustCompile(`-----BEGIN ([A-Z0-9 ]*PRIVATE KEY( BLOCK)?-----(\s|\\[rn])+([A-Za-z0-9+/]{40}|[A-Za-z-]+: )|LODESTAR (AUTHORITY|TICKET|NODE KEYS|OWN KEYS)-----\s)`)
+
+// checkOpened refuses a private key that every user of a machine could read, though only its owner can here.
+func (c *checkouts) checkOpened() error {
+	const largestKey = 64 << 10
+	for _, entry := range c.opened {
+		path := filepath.Join(c.root, entry.name)
+		if entry.kind != File || entry.mode&0o077 == 0 {
+			continue
+		}
+		if info, err := os.Stat(path); err != nil || info.Size() > largestKey {
+			continue
+		}
+		if text, _ := os.ReadFile(path); privateKey.Match(text) { // one that cannot be read fails the release anyway
+			return fmt.Errorf("%w: %q has a private key, and under this checkout's umask would be shipped for all to read; make it 0400 to keep it private, or 0644 if it is no secret", ErrInvalid, entry.name)
+		}
+	}
+	return nil
 }
 
 // trackedFiles lists what git's index has under a directory. Where git cannot say, that is nothing.

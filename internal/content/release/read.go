@@ -200,5 +200,5 @@ func listDir(ctx context.Context, root string, files *tree, found func(pendingFi
 	}
 	umasks.undoPulls(ctx)
 	umasks.keepPrivate(ctx)
-	return nil
+	return umasks.checkOpened()
 }

@@ -1,6 +1,7 @@
 package custody
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -21,10 +22,12 @@ const handOnAfter = 5 * time.Second
 type Ring interface {
 	OnChange(f func(keys.Change))
 	Learn(statements []signing.Statement) bool
+	Hear(peer contact.Node, hello []byte) (wasted bool)
 	Kept() []signing.Statement
 	Untold() []signing.Statement
 	All() []signing.Statement
 	HandOn()
+	HasKey() bool
 	SigningKey(of contact.Node) [32]byte
 }
 
@@ -38,10 +41,13 @@ type Keys struct {
 	// returned are what the sites have given back to a restored ground, by sender.
 	returned map[contact.Node][]signing.Statement
 	onNews   func()
+	// signing is the site's key, as of the last call of onRekey.
+	signing [32]byte
+	onRekey func()
 }
 
 func newKeys(n *Node) *Keys {
-	k := &Keys{node: n, ring: n.config.Ring, returned: map[contact.Node][]signing.Statement{}, onNews: func() {}}
+	k := &Keys{node: n, ring: n.config.Ring, returned: map[contact.Node][]signing.Statement{}, onNews: func() {}, onRekey: func() {}}
 	if k.ring != nil {
 		k.alarm, k.handing = loop.NewAlarm(n.loop, k.review), loop.NewAlarm(n.loop, k.ring.HandOn)
 		// The ring may change in the middle of a link's turn, or of a charter's adoption.
@@ -52,6 +58,13 @@ func newKeys(n *Node) *Keys {
 
 // OnNews registers the ground's callback for when the ring has changed, or TakeReturned has more.
 func (k *Keys) OnNews(f func()) { k.onNews = f }
+
+// OnRekey registers a cluster's callback for when it has come to sign with another key. Parts that are under way are then dropped.
+func (k *Keys) OnRekey(f func()) {
+	if k.ring != nil {
+		k.onRekey, k.signing = f, k.ring.SigningKey(k.node.fleet.Self.Node)
+	}
+}
 
 // TakeReturned gives the statements that a restored ground has been given back since the last call.
 func (k *Keys) TakeReturned() []signing.Statement {
@@ -119,6 +132,11 @@ func (k *Keys) changed(change keys.Change) {
 	if n.noteKeys != nil {
 		n.noteKeys()
 	}
+	// A member may hear of its site's key before it is handed that.
+	if key := k.ring.SigningKey(n.fleet.Self.Node); key != k.signing && k.ring.HasKey() {
+		k.signing = key
+		k.onRekey()
+	}
 	k.reviewSoon()
 }
 
@@ -149,15 +167,52 @@ func (k *Keys) review() {
 	}
 }
 
-// tell offers the ground what it may lack, until its receipt comes.
+// news is what the ground may lack. It has no body if that is nothing.
+func (k *Keys) news() (_ message.Slot, body []byte) {
+	if untold := k.ring.Untold(); len(untold) > 0 {
+		body = wire.Encode(message.KeyNews{Statements: untold})
+	}
+	return message.Slot{Kind: message.KindKeys, From: k.node.fleet.Self.Node, To: k.node.fleet.Ground.Node}, body
+}
+
+// tell offers the ground the news, until its receipt comes. One from before the ground was restored says nothing.
 func (k *Keys) tell() {
-	n, untold := k.node, k.ring.Untold()
-	slot, body := message.Slot{Kind: message.KindKeys, From: n.fleet.Self.Node, To: n.fleet.Ground.Node}, wire.Encode(message.KeyNews{Statements: untold})
-	held, _ := message.ParseNotice(n.flood.Held(message.Slot{Kind: message.KindKeysReceipt, From: slot.To, To: slot.From})) // there may be none
-	receipt, _ := wire.Decode[message.KeysReceipt](held.Body)
-	if len(untold) == 0 || receipt.Body == digest.Of(body).Short() {
+	n := k.node
+	slot, body := k.news()
+	held := func(kind message.Kind) message.Notice {
+		notice, _ := message.ParseNotice(n.flood.Held(message.Slot{Kind: kind, From: slot.To, To: slot.From})) // there may be none
+		return notice
+	}
+	answer := held(message.KindKeysReceipt)
+	receipt, _ := wire.Decode[message.KeysReceipt](answer.Body)
+	if body == nil || receipt.Body == digest.Of(body).Short() && answer.Stamp.Epoch >= held(message.KindPlanWanted).Stamp.Epoch {
 		n.flood.Withdraw(slot)
 	} else {
 		n.flood.Post(slot, body, false)
 	}
+}
+
+// carry is for media. A site that has a ticket repeats its news there, since a restored ground cannot ask for that.
+func (k *Keys) carry(to contact.Node) [][]byte {
+	n := k.node
+	if !k.takesPart() || !n.active() || !n.fleet.Self.Keys.Ticketed || to != n.fleet.Ground.Node {
+		return nil
+	}
+	slot, body := k.news()
+	if body == nil || n.flood.Posted(slot) {
+		return nil
+	}
+	return [][]byte{n.flood.SignOnce(slot, body)}
+}
+
+// takeCarried is for a notice that came by hand and does not verify. A site's news proves itself, and has the form
+// of a hello. Without a link, nothing else could tell the ground of a member that lacks the site's key.
+func (k *Keys) takeCarried(signed []byte, refusal error) error {
+	if k.ring == nil || k.node.fleet.Self != k.node.fleet.Ground {
+		return refusal
+	}
+	if notice, _ := message.ParseNotice(signed); notice.Slot.Kind == message.KindKeys {
+		k.ring.Hear(notice.Slot.From, notice.Body)
+	}
+	return fmt.Errorf("%w; if its site has a new computer, or has not heard of a new key, carry an export there and then bring another back", refusal)
 }

@@ -1,6 +1,7 @@
 package custody
 
 import (
+	"errors"
 	"slices"
 
 	"lodestar/internal/dtn/contact"
@@ -29,7 +30,7 @@ func (n *Node) Lift() uint64 { return n.flood.Lift() }
 func (n *Node) Carry(to contact.Node) [][]byte {
 	signed, whole := n.flood.Carry(to), n.carryShare(to)
 	if whole == nil {
-		return signed
+		return append(signed, n.Keys.carry(to)...)
 	}
 	return append(whole, slices.DeleteFunc(signed, func(one []byte) bool {
 		notice, _ := message.ParseNotice(one)
@@ -43,6 +44,9 @@ func (n *Node) Inject(signed []byte) error {
 	held, err := n.flood.Receive(signed, nil)
 	if held != nil {
 		n.siblings.share(held)
+	}
+	if errors.Is(err, message.ErrUnverified) {
+		return n.Keys.takeCarried(signed, err)
 	}
 	return err
 }
@@ -96,6 +100,7 @@ func (n *Node) actOn(held *flood.Notice) {
 		n.Keys.reviewSoon()
 	case message.KindPlanWanted:
 		n.returnPlan()
+		n.Keys.reviewSoon()
 	case message.KindPlanCopy:
 		if n.fleet.Self != n.fleet.Ground {
 			return

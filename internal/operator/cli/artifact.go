@@ -42,12 +42,14 @@ type artifactSources struct {
 	// secrets are the names of those that the file gives every cluster, and ownBuild is its OwnBuild.
 	secrets  []string
 	ownBuild string
+	// atHand, if set, is the file's SecretsAtHand.
+	atHand func() spec.ClusterSecrets
 }
 
 func sourcesOf(path string, file spec.AppFile) artifactSources {
 	_, unsigned := config.ReadSignature(path)
 	return artifactSources{one: file.Spec.Artifact, byArchitecture: file.Spec.Artifacts, notes: file.Notes, signed: unsigned == nil,
-		secrets: slices.Collect(maps.Keys(file.Spec.Secrets)), ownBuild: file.OwnBuild()}
+		secrets: slices.Collect(maps.Keys(file.Spec.Secrets)), ownBuild: file.OwnBuild(), atHand: func() spec.ClusterSecrets { return file.SecretsAtHand(path) }}
 }
 
 // identify tells one artifact or image from another, at less cost than making its release.
@@ -141,6 +143,8 @@ type artifactOpener struct {
 	names map[digest.Sum]string
 	// signed is that of its sources.
 	signed bool
+	// atHand are the app's secrets on this computer, also those of clusters that are no targets.
+	atHand spec.ClusterSecrets
 	layers *image.Learnt
 	// promotedTo is servedByOne, which asks the ground once at most.
 	promotedTo func() ([]api.Cluster, error)
@@ -164,6 +168,9 @@ func (o *artifactOpener) open(sources artifactSources) (api.Artifacts, error) {
 	heaplimit.Start()
 	o.opened, o.names = map[string]*openSource{}, map[digest.Sum]string{}
 	o.signed, o.layers = sources.signed, new(image.Learnt)
+	if sources.atHand != nil {
+		o.atHand = sources.atHand()
+	}
 	clusters, err := o.targets(sources)
 	if err != nil {
 		return nil, err
@@ -300,7 +307,9 @@ func (o *artifactOpener) inspect(artifacts api.Artifacts) error {
 		notes, err := inspect.Release(o.submission.Spec, artifact.Manifest, artifact, o.layers)
 		further, unmeant := inspect.Meant(o.submission.Spec, artifact.Manifest, artifact, &artifact.Built)
 		leaks, unread := inspect.NoteSecrets(o.submission.Secrets, o.submission.ClusterSecrets, artifact.Manifest, artifact)
-		if err = cmp.Or(unmeant, err, unread, inspect.Secrets(o.submission.Secrets, o.submission.ClusterSecrets, artifact.Manifest, artifact)); err != nil {
+		err = cmp.Or(unmeant, err, unread, inspect.Secrets(o.submission.Secrets, o.submission.ClusterSecrets, artifact.Manifest, artifact),
+			inspect.Secrets(nil, o.atHand, artifact.Manifest, artifact))
+		if err != nil {
 			return exit.BadInput.Errorf("%s: %w", o.names[artifact.ID()], err)
 		}
 		for _, note := range slices.Concat(notes, further, leaks) {

@@ -57,7 +57,7 @@ func (d *preparedDeploy) openFix(flags hotfixFlags) (err error) {
 	}
 	d.submission.OwnReleases = d.submission.OwnReleases || spec.NamesCluster(flags.path())
 	own := d.submission
-	d.fix = artifactOpener{ctx: d.ctx, term: d.term, client: d.client, submission: api.Submission{
+	d.fix = artifactOpener{ctx: d.ctx, term: d.term, client: d.client, atHand: d.atHand, submission: api.Submission{
 		Action: api.Deploy, App: own.App, Targets: own.Targets, Spec: own.Spec.WithoutCommands(), Secrets: own.Secrets, ClusterSecrets: own.ClusterSecrets, RequestID: own.RequestID,
 	}}
 	if d.fixes, err = d.fix.open(artifactSources{one: flags.path(), signed: d.signed}); err != nil {

@@ -18,7 +18,7 @@ func appReader(ctx context.Context, term *terminal, client *api.Client, dryRun b
 		if !previews || slices.ContainsFunc(caller.Grants, func(grant api.Grant) bool { return grant.Role != api.Viewer }) {
 			return false
 		}
-		fmt.Fprintln(term.err, "This token only previews, so a secret that is not here is taken to be unchanged.")
+		fmt.Fprintln(term.err, "This token only previews, so the values of secrets are taken to be unchanged.")
 		return true
 	})
 	return func(path string) (spec.AppFile, error) {

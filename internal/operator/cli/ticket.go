@@ -93,13 +93,21 @@ func (t ticketing) run(ctx context.Context, client *api.Client) ([]issued, error
 	if err := t.check(sites); err != nil {
 		return nil, err
 	}
-	tickets, made, grants := make([]config.Ticket, len(sites)), make([]issued, len(sites)), make([]signing.Statement, len(sites))
+	tickets, made := make([]config.Ticket, len(sites)), make([]issued, len(sites))
+	var grants []signing.Statement
 	for i, site := range sites {
 		made[i] = issued{Site: site.Site, Name: cmp.Or(t.name, t.nextName(site.roll))}
 		if tickets[i], err = t.make(rules, signer, site, made[i].Name); err != nil {
 			return nil, err
 		}
-		made[i].Key, grants[i] = tickets[i].Secret.Granting.Public().String(), tickets[i].Secret.Chain[0]
+		made[i].Key, grants = tickets[i].Secret.Granting.Public().String(), append(grants, tickets[i].Secret.Chain[0])
+		if !t.agentsOnly && leavesItsFirstKey(site) {
+			rotation, err := signing.Sign(signer.Signer, signing.Claim{Keys: new(site.roll.Rotate())})
+			if err != nil {
+				return nil, err
+			}
+			grants = append(grants, rotation)
+		}
 	}
 	if _, err := client.ChangeKeys(ctx, keyRequest(grants, false)); err != nil {
 		return nil, err
@@ -115,6 +123,18 @@ func (t ticketing) run(ctx context.Context, client *api.Client) ([]issued, error
 		}
 	}
 	return made, nil
+}
+
+// leavesItsFirstKey reports whether a ticket must come with a key that the ground draws. A site that has joined with a
+// forgotten ticket then hears that it lacks one, and shows its own. One that init wrote, and that may never be
+// installed from those files, has nobody to hand the ticket its derived key.
+func leavesItsFirstKey(site siteRoll) bool {
+	return site.Restored && keys.AwaitsTicket(site.entry) || site.roll.Derived && !site.Drawn && site.isNew() && len(site.Upgraded) == 0
+}
+
+// isNew is true of a site that has never been heard.
+func (s siteRoll) isNew() bool {
+	return s.Heard == nil && !slices.ContainsFunc(s.roll.Entries, func(e signing.Entry) bool { return e.Kind == signing.Member })
 }
 
 func (t ticketing) path(site siteRoll) string {
@@ -175,8 +195,7 @@ func (t ticketing) make(rules signing.Rules, signer openKey, site siteRoll, name
 	if issuers := site.roll.Issuers(); len(issuers) == 1 {
 		ticket.Issuers = issuers
 	}
-	hasMember := slices.ContainsFunc(site.roll.Entries, func(e signing.Entry) bool { return e.Kind == signing.Member })
-	if site.entry.Keys.Ticketed && site.Heard == nil && !hasMember {
+	if site.isNew() && (site.entry.Keys.Ticketed || !site.Restored) {
 		ticket.Founds = time.Now().Add(foundsFor).Unix()
 	}
 	if keys.AwaitsTicket(site.entry) {

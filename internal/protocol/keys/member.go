@@ -220,7 +220,7 @@ func (r *Ring) handOver(known *directory, orAny bool) []signing.Statement {
 // isUnused is true of a derived key that is installed ahead of its use, and of the origin of a later ticket. Nothing was sealed to those.
 func (r *Ring) isUnused(known *directory, key heldKey) bool {
 	origin, version := known.members[r.private.Node].Keys, slices.Index(r.private.Signing, [32]byte(key.secret))
-	return version > int(origin.Version) || version >= 0 && r.keeping.Own.Inbox != Secret{} && key.public != origin.Signing
+	return version > int(origin.Version) || version >= 0 && r.keeping.Own.Inbox != Secret{} && key.public != origin.Signing && key.public != r.keeping.Own.Origin
 }
 
 // trusts is false if a charter names a derived key for this site that the root may not have made. A stolen

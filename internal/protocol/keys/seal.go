@@ -24,6 +24,17 @@ func (r *Ring) Seal(to contact.Node, label string, secret []byte) ([]byte, error
 	return seal(key.Key, sealInfo(label), secret)
 }
 
+// LeavesOrigin reports whether a site has been asked to rotate its first key, and is yet to be drawn the next.
+func (r *Ring) LeavesOrigin(site contact.Node) bool {
+	known := r.known.Load()
+	h := known.sites[site]
+	if h == nil || !known.members[site].TakesKeys() {
+		return false
+	}
+	key, _ := h.inUse()
+	return key.Version == 0 && h.roll().Rotation > 0
+}
+
 func seal(to signing.Key, info, secret []byte) ([]byte, error) {
 	public, err := encryptionPublic(to)
 	if err != nil {

@@ -3,6 +3,7 @@ package spec
 import (
 	"fmt"
 	"maps"
+	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -214,6 +215,35 @@ func (f *AppFile) ReadClusterSecrets(targets map[string]map[string]string) (mist
 		}
 	}
 	return mistakes
+}
+
+// SecretsAtHand reads every secret that the app file at a path could give any cluster, as far as this computer has them.
+// Each is listed under its file or variable. No release should hold one, whichever clusters it is for.
+func (f AppFile) SecretsAtHand(path string) ClusterSecrets {
+	found, lists := ClusterSecrets{}, []map[string]SecretSource{f.Spec.Secrets}
+	for _, o := range f.Spec.Overrides {
+		lists = append(lists, o.Secrets)
+	}
+	for _, list := range lists {
+		for name, source := range list {
+			sources := []SecretSource{source}
+			if source.File != "" {
+				sources = nil
+				for _, file := range PathsOnAny(Beside(path, source.File)) {
+					sources = append(sources, SecretSource{File: file})
+				}
+			}
+			for _, one := range sources {
+				if info, err := os.Stat(one.File); err == nil && !info.Mode().IsRegular() {
+					continue // a pipe can be read only once
+				}
+				if value, err := one.read(""); err == nil {
+					found[one.File+one.Env] = Secrets{name: value}
+				}
+			}
+		}
+	}
+	return found
 }
 
 // readCommonSecrets leaves ClusterSecrets empty, but not nil, if the file has any. The ground refuses a target that it lacks.

@@ -4,6 +4,7 @@ import (
 	"encoding/base64"
 	"encoding/json"
 	"fmt"
+	"regexp"
 	"strings"
 	"unicode"
 	"unicode/utf16"
@@ -54,6 +55,7 @@ var urlStyles = []struct{ kept, space string }{
 	{"-_.~!*'();,/?:@&=+$#", "%20"}, // encodeURI
 	{"-_.~!$&'()*+,%", "%20"},       // the password of JavaScript's URL
 	{"-_.*", "+"},                   // Java, URLSearchParams
+	{"-_.!*()", "+"},                // .NET
 	{"-_.", "+"},                    // PHP's urlencode
 }
 
@@ -70,14 +72,18 @@ func urlForms(value string) (forms []string) {
 				fmt.Fprintf(&form, "%%%02X", c)
 			}
 		}
-		forms = append(forms, form.String())
+		forms = append(forms, form.String(), urlEscape.ReplaceAllStringFunc(form.String(), strings.ToLower))
 	}
 	return forms
 }
 
+// urlEscape has lower-case digits from some encoders.
+var urlEscape = regexp.MustCompile(`%[0-9A-F]{2}`)
+
 // base64Spellings turn the standard alphabet into itself, the one for URLs, and what a query or PHP's JSON makes of it.
 var base64Spellings = []*strings.Replacer{
-	strings.NewReplacer(), strings.NewReplacer("+", "-", "/", "_"), strings.NewReplacer("+", "%2B", "/", "%2F"), strings.NewReplacer("/", `\/`),
+	strings.NewReplacer(), strings.NewReplacer("+", "-", "/", "_"), strings.NewReplacer("+", "%2B", "/", "%2F"), strings.NewReplacer("+", "%2b", "/", "%2f"),
+	strings.NewReplacer("/", `\/`),
 }
 
 // base64Forms have no padding. They are those of the value alone, with the newline that

@@ -68,6 +68,7 @@ func TestASecretIsMaskedAsOtherLanguagesEncodeIt(t *testing.T) {
 		"encodeURIComponent": "P%40ss%20w%2Frd!%3C%C3%9F~%F0%9F%98%80",
 		"encodeURI":          "P@ss%20w/rd!%3C%C3%9F~%F0%9F%98%80",
 		"URLSearchParams":    "P%40ss+w%2Frd%21%3C%C3%9F%7E%F0%9F%98%80",
+		".NET's UrlEncode":   "P%40ss+w%2frd!%3c%c3%9f%7e%f0%9f%98%80",
 		"Python's quote":     "P%40ss%20w/rd%21%3C%C3%9F~%F0%9F%98%80",
 		"Python's JSON":      `P@ss w/rd!<\u00df~\ud83d\ude00`,
 		"PHP's JSON":         `P@ss w\/rd!<\u00df~\ud83d\ude00`,
