@@ -1,9 +1,15 @@
 package node
 
 import (
+	"errors"
+	"io/fs"
+	"os"
+
+	"lodestar/internal/cluster/agent/datatag"
 	"lodestar/internal/dtn/custody"
 	"lodestar/internal/ground/ledger"
 	"lodestar/internal/platform/disk"
+	"lodestar/internal/platform/disk/filekv"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/runtime/upgrade"
 )
@@ -38,4 +44,18 @@ func (p *process) noteChecking() {
 	if err := p.NoteChecking(); err != nil {
 		p.log.Warn("cannot note beside node.yaml that signatures are checked", "error", err)
 	}
+}
+
+// noteEarlierRestored marks a machine's data as old after the `site restored` of an earlier release, which a site keeps as its
+// package when it is upgraded over a link. That only deletes the keeper's file, and leaves the reserve beside it.
+func noteEarlierRestored(machine *process) error {
+	known := machine.dataPath("known")
+	_, absent := os.Stat(known)
+	if _, err := os.Stat(filekv.ReserveOf(known)); err != nil || !errors.Is(absent, fs.ErrNotExist) {
+		return nil
+	}
+	if err := datatag.MarkPutBack(machine.dataPath(appsDir)); err != nil {
+		return err
+	}
+	return os.Remove(filekv.ReserveOf(known)) // a machine that is no longer a keeper may never save the file again
 }

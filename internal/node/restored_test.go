@@ -78,3 +78,24 @@ func TestEachPageThatNamesTheAppsFolderNamesAHostedAgentsToo(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAgentNoticesTheRestoredOfAnEarlierRelease(t *testing.T) {
+	for files, marks := range map[string]int{"": 0, "known known.ballast": 0, "known.ballast": 1} {
+		machine := &process{Node: config.Node{Data: t.TempDir()}}
+		tags := machine.dataPath("apps/since")
+		err := errors.Join(os.MkdirAll(tags, 0o700), os.Symlink(datatag.Encode(1), filepath.Join(tags, "db@replica")))
+		for name := range strings.FieldsSeq(files) {
+			err = errors.Join(err, os.WriteFile(machine.dataPath(name), nil, 0o600))
+		}
+		made := 0
+		for range 2 {
+			err = errors.Join(err, noteEarlierRestored(machine))
+			if os.Remove(filepath.Join(tags, "db@putback")) == nil {
+				made++
+			}
+		}
+		if made != marks || err != nil {
+			t.Errorf("with %q, two starts made %d marks: %v", files, made, err)
+		}
+	}
+}

@@ -291,6 +291,9 @@ func (p *process) runAgent(ctx context.Context, seams agentSeams) error {
 		return err
 	}
 	self.Passive = seams.passive
+	if err := noteEarlierRestored(p); err != nil {
+		p.log.Error("this disk has been put back from a copy, and its apps' data could not be marked as old", "error", err)
+	}
 	keeperKV, err := filekv.Open(p.loop, p.dataPath("known"))
 	if err != nil {
 		return err

@@ -6,6 +6,7 @@
 
 **Fix.**
 - `site restored` tags each replica's data. The agent reports the tag, and keeps it until a leader says that the keepers have recorded the loss. So no crash between the two loses the alert, and a later loss of the record does not repeat it.
+- A tester of that found that a site which is upgraded over its link runs the `site restored` of its package, 4.0, which sets no tag. So an agent also sets the tags at its start if its keeper's file has been deleted.
 - `lost` counts the target's replicas if any machine may be an image.
 - An agent that is told to stop raises each replica's mileage, and waits to hear that it is recorded.
 
@@ -15,4 +16,4 @@
 
 **What is left.** An untold image from the last five minutes before a power cut is the same disk as one that lost power then. Only a record for each of the app's writes could tell them apart.
 
-**Tests.** `TestAnImageThatTheCrewTellsOfIsNamedOnce`, `TestAnImageFromBeforeAnAppBecameStatefulIsNamedDuringItsProbation`, `TestAYoungImageIsNamedAfterAnOrderlyStop`, `TestRestoredMarksEachReplicasDataAsOld`, and the seed.
+**Tests.** `TestAnImageThatTheCrewTellsOfIsNamedOnce`, `TestAnImageFromBeforeAnAppBecameStatefulIsNamedDuringItsProbation`, `TestAYoungImageIsNamedAfterAnOrderlyStop`, `TestRestoredMarksEachReplicasDataAsOld`, `TestAnAgentNoticesTheRestoredOfAnEarlierRelease`, and the seed.

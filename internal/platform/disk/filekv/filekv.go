@@ -73,7 +73,10 @@ func Open(l loop.Loop, path string) (*KV, error) {
 
 // Reserve holds room back, beside the file, so that it can be saved on a full disk,
 // and grow there by size. Call it before the first Sync.
-func (kv *KV) Reserve(size int) { kv.reserve = ballast.At(kv.path+".ballast", size) }
+func (kv *KV) Reserve(size int) { kv.reserve = ballast.At(ReserveOf(kv.path), size) }
+
+// ReserveOf is the file that holds that room. It is made only once the KV has been saved.
+func ReserveOf(path string) string { return path + ".ballast" }
 
 func (kv *KV) decode(data []byte) error {
 	body := data[:max(0, len(data)-sha256.Size)]
