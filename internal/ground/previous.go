@@ -27,3 +27,12 @@ func checkSplicesVolumes(fix hotfixed) error {
 	}
 	return nil
 }
+
+// mostSealed bounds the bytes of one deploy's sealed secrets. A replica of 4.0 refuses more by itself,
+// while another saves them, and could not copy or back up their record.
+func mostSealed(ground level.Level) int {
+	if ground < level.Fifth {
+		return 8 << 20
+	}
+	return 64 << 20
+}

@@ -42,8 +42,8 @@ func (g *Ground) resolve(submission api.Submission, clusters []string) (map[stri
 const (
 	// sealOverhead is the least that sealing adds to a secret.
 	sealOverhead = 48
-	// mostSealed bounds the bytes of one deploy's sealed secrets, and mostSeals the time that their key exchanges take.
-	mostSealed, mostSeals = 64 << 20, 200_000
+	// mostSeals bounds the time that one deploy's key exchanges take.
+	mostSeals = 200_000
 )
 
 // seal seals a deploy's secrets to each target, so that the log never holds them
@@ -59,8 +59,8 @@ func (g *Ground) seal(submit ledger.Submit, done func(ledger.Submit, error)) {
 		done(submit, nil)
 		return
 	}
-	if size > mostSealed || seals > mostSeals {
-		done(submit, api.Errorf(api.Invalid, "sealed to each of %d clusters, the secrets pass the limit of %d MiB or %d values; deploy to fewer at a time", len(submit.Specs), mostSealed>>20, mostSeals))
+	if most := mostSealed(g.ledger.Fleet().Level(spec.GroundName)); size > most || seals > mostSeals {
+		done(submit, api.Errorf(api.Invalid, "sealed to each of %d clusters, the secrets pass the limit of %d MiB or %d values; deploy to fewer at a time", len(submit.Specs), most>>20, mostSeals))
 		return
 	}
 	names, nodes := slices.Sorted(maps.Keys(submit.Specs)), map[string]contact.Node{}

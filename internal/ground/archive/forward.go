@@ -17,6 +17,8 @@ var ErrRefused = errors.New("the samples were refused")
 const (
 	// batchBytes of pages, some 20,000 samples, are forwarded at once.
 	batchBytes = 48 << 10
+	// mostAhead is how far past the ground's present a sample may be dated.
+	mostAhead = 10 * time.Minute
 	// These are in wall time.
 	gatherFor, lastRetry = time.Second, time.Minute
 )
@@ -61,7 +63,7 @@ func (a *Archive) forward() {
 	if !a.busy {
 		return
 	}
-	name, errs, latest := a.name, make([]error, len(pages)), a.config.Loop.Now().Add(shelf.FarAhead).Unix()
+	name, errs, latest := a.name, make([]error, len(pages)), a.config.Loop.Now().Add(mostAhead).Unix()
 	a.config.Loop.Go(func() { a.pass(pages, name, latest, errs) }, func() {
 		failed := false
 		for i, err := range errs {

@@ -31,7 +31,7 @@ func TestWhatAFastClockDatesIsShownNowAndIsNotForwarded(t *testing.T) {
 		}
 		return nil
 	}
-	now, future := r.time().Unix(), r.time().AddDate(0, 2, 0).Unix()
+	now, future := r.time().Unix(), r.time().Add(time.Hour).Unix()
 	series := logbook.Series{logbook.KeyOf("machine/0", "web", logbook.AppMemory, nil): {{Time: now, Value: 1}, {Time: future, Value: 2}}}
 	r.hear(series.Pages()[0], logbook.Minutes, 0)
 	r.hear(logbook.EventPages([]logbook.Event{{Kind: logbook.Exit, App: "web", Time: future, Text: "status 1"}})[0], logbook.Events, 0)

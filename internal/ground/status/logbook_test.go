@@ -102,3 +102,15 @@ func TestAnOutcomeIsAmongTheEventsBehindManyGenerationsOrTheAnswerSaysThatThereA
 		}
 	}
 }
+
+func TestAnOutcomeThatAFastClockDatedIsAmongTheEvents(t *testing.T) {
+	t.Parallel()
+	d := installed(t)
+	d.Submit(lt.Deploy(2, "a"))
+	failed := message.Outcome{Generation: 2, State: message.Failed, Time: d.Fixture.Now.AddDate(0, 0, 3).Unix()}
+	d.Hear("a", message.Report{Apps: []message.AppStatus{{App: lt.App, Generation: 2, State: message.Failed, Outcomes: []message.Outcome{failed}}}})
+	questions, err := d.view(lt.Admin).Logbooks(api.LogbookQuery{Targets: lt.On("a")})
+	if err != nil || !slices.ContainsFunc(questions[0].Rollouts, func(e logbook.Event) bool { return e.Generation == 2 }) {
+		t.Errorf("%+v: %v", questions, err)
+	}
+}

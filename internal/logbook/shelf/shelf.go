@@ -27,8 +27,8 @@ const (
 	mostStreams = 128
 	// mostUnsynced bytes may wait for a disk that is full.
 	mostUnsynced = 8 << 20
-	// FarAhead is more than any sound clock is.
-	FarAhead = 24 * time.Hour
+	// farAhead is more than any sound clock is.
+	farAhead = 24 * time.Hour
 )
 
 // sixteenths of the limit go to each tier. Minutes come six times as fast as hours, and so go first.
@@ -181,7 +181,7 @@ func (s *Shelf) makeRoom(batch *disk.Batch, tier logbook.Tier) {
 		return
 	}
 	// Pages from a clock that was far ahead would otherwise outlast every other site's, however new.
-	prefix, future := fmt.Sprintf("%s%d/", agePrefix, tier), s.config.Loop.Now().Add(FarAhead).Unix()
+	prefix, future := fmt.Sprintf("%s%d/", agePrefix, tier), s.config.Loop.Now().Add(farAhead).Unix()
 	if len(s.sites) > 1 {
 		for misdated := range scan[card](s.config.KV, prefix, prefix+sortable(future)) {
 			s.drop(batch, misdated)
