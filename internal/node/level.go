@@ -51,3 +51,6 @@ func checkGround(ctx context.Context, p *process, group *upgrade.Group) func(lev
 		return group.Check(least, standby)
 	}
 }
+
+// takesAnyScraper leaves the time until a site is raised for its scrapers and nodes to be given the token.
+func takesAnyScraper(site level.Level) bool { return site < level.Fifth }

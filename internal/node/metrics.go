@@ -71,7 +71,8 @@ func (p *process) serveMetrics() error {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collector{p}, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	mux := http.NewServeMux()
-	mux.Handle("GET /metrics", forScrapers(p.secrets.MetricsToken, promhttp.HandlerFor(registry, promhttp.HandlerOpts{DisableCompression: true})))
+	takesAny := func() bool { return p.upgrader.Level == nil || takesAnyScraper(p.upgrader.Level()) } // a builder has no site
+	mux.Handle("GET /metrics", forScrapers(p.secrets.MetricsToken, takesAny, promhttp.HandlerFor(registry, promhttp.HandlerOpts{DisableCompression: true})))
 	mux.HandleFunc("GET "+HealthPath, func(w http.ResponseWriter, _ *http.Request) {
 		health := p.read().Health
 		w.Header().Set("Content-Type", "application/json")

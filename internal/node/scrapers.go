@@ -10,16 +10,20 @@ import (
 )
 
 // forScrapers refuses another computer that lacks the token with some hash, since metrics name sites and apps.
-// The hash is zero in a keys file of release 3.1, whose scrapers have no token.
-func forScrapers(token digest.Sum, next http.Handler) http.Handler {
+// The hash is zero in a keys file of release 3.1, whose scrapers have no token, and are served while takesAny.
+func forScrapers(token digest.Sum, takesAny func() bool, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		given := strings.TrimSpace(strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer "))
-		if !token.IsZero() && digest.Of([]byte(given)) != token && !isFromThisComputer(r) {
-			w.Header().Set("WWW-Authenticate", "Bearer")
-			http.Error(w, "another computer must send the token in metrics.token, which init wrote in the fleet's directory", http.StatusUnauthorized)
+		refusal := "another computer must send the token in metrics.token, which init wrote in the fleet's directory"
+		if token.IsZero() {
+			refusal += "; this node's keys file is too old to know that token, so run init and install the new one"
+		}
+		if digest.Of([]byte(given)) == token || isFromThisComputer(r) || token.IsZero() && takesAny() {
+			next.ServeHTTP(w, r)
 			return
 		}
-		next.ServeHTTP(w, r)
+		w.Header().Set("WWW-Authenticate", "Bearer")
+		http.Error(w, refusal, http.StatusUnauthorized)
 	})
 }
 

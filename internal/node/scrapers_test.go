@@ -15,12 +15,12 @@ import (
 	"lodestar/internal/protocol/spec"
 )
 
-func scrapeStatus(hash digest.Sum, from, token string) int {
+func scrapeStatus(hash digest.Sum, takesAny bool, from, token string) int {
 	own := context.WithValue(context.Background(), http.LocalAddrContextKey, &net.TCPAddr{IP: net.ParseIP("192.0.2.1"), Port: 7402})
 	request, answer := httptest.NewRequestWithContext(own, http.MethodGet, "/metrics", nil), httptest.NewRecorder()
 	request.RemoteAddr = net.JoinHostPort(from, "50000")
 	request.Header.Set("Authorization", "Bearer "+token)
-	forScrapers(hash, http.HandlerFunc(func(http.ResponseWriter, *http.Request) {})).ServeHTTP(answer, request)
+	forScrapers(hash, func() bool { return takesAny }, http.HandlerFunc(func(http.ResponseWriter, *http.Request) {})).ServeHTTP(answer, request)
 	return answer.Code
 }
 
@@ -56,15 +56,17 @@ func TestEveryNewNodeShowsAnotherComputerItsMetricsOnlyForTheToken(t *testing.T)
 			{"192.0.2.1", "", http.StatusOK},
 			{"::1", "", http.StatusOK},
 		} {
-			if got := scrapeStatus(secrets.MetricsToken, c.from, c.token); got != c.want {
+			if got := scrapeStatus(secrets.MetricsToken, true, c.from, c.token); got != c.want {
 				t.Errorf("%s answers %s with %d, not %d", node.Target(), c.from, got, c.want)
 			}
 		}
 	}
 }
 
-func TestANodeWithEarlierKeysKeepsItsScrapers(t *testing.T) {
-	if got := scrapeStatus(digest.Sum{}, "192.0.2.9", ""); got != http.StatusOK {
-		t.Errorf("it answers %d", got)
+func TestANodeWithEarlierKeysKeepsItsScrapersUntilItsSiteIsRaised(t *testing.T) {
+	for takesAny, want := range map[bool]int{true: http.StatusOK, false: http.StatusUnauthorized} {
+		if got := scrapeStatus(digest.Sum{}, takesAny, "192.0.2.9", ""); got != want {
+			t.Errorf("it answers %d, not %d", got, want)
+		}
 	}
 }

@@ -869,3 +869,4 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A rotation held up an outbox for 40 minutes of open links](rotation-holds-up-an-outbox.md)
 - [A secret was shipped, logged, or could be guessed](secret-is-shipped-or-shown.md)
 - [A ground at level 4 saved more secrets than 4.0 could bear](more-secrets-than-4.0-takes.md)
+- [Three defaults left a way in](unsafe-defaults.md)

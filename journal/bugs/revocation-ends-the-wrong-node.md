@@ -11,6 +11,8 @@
 
 **Fix.** [Members are admitted by key](../admitted-by-key.md) once a revocation has to tell copies apart. `Roll.RevokeNamed` gives a name one holder or refuses it, and `SITE/init/machine/N` names `init`'s. `Roll.EffectOf` lists every node that is good afterwards.
 
+A ticket also names `init`'s issuer after the last of its controllers is revoked. Controllers that joined then had refused `init`'s agents.
+
 **Cost.** A site's sessions begin again at its first revocation. A pending controller is off the LAN until it is approved.
 
 **Test.** `TestTheLANAdmitsThoseWhoseKeysAreGood`, `TestANameMeansOneNodeAndTheOthersAreListed`.

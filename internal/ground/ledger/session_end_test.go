@@ -47,6 +47,8 @@ func TestOnlyAnIDTokenFromAfterARevocationOpensASession(t *testing.T) {
 		{"one without her address", address, -time.Hour, -time.Second, true, false},
 		{"one after a revocation by her subject", subject, -time.Hour, -time.Second, false, false},
 		{"the same one, by a clock that is ahead", address, time.Minute, time.Minute, false, false},
+		{"one that she has not used, by a clock that is ahead", address, time.Minute, time.Minute + 9*time.Second, false, false},
+		{"a later one, by that clock", address, time.Minute, 2 * time.Minute, false, true},
 		{"her first", address, 0, -time.Second, false, false},
 		{"one as old as a session lasts", "sso:other", 0, -12 * time.Hour, false, false},
 		{"an earlier one, if another is revoked", "sso:other", -time.Hour, -time.Hour, false, true},
@@ -59,9 +61,11 @@ func TestOnlyAnIDTokenFromAfterARevocationOpensASession(t *testing.T) {
 			return d.Do(ledger.Command{Caller: &api.Caller{Name: name}, Open: &session}).Refusal == nil
 		}
 		d.Do(ledger.Command{Caller: &lt.Admin, Configure: &api.SignOn{Groups: map[string][]api.Grant{"ops": {{Role: api.Admin}}}}})
+		d.Now = revocation.Add(-10 * time.Second)
 		if c.first != 0 && !open("earlier", address, c.first) {
 			t.Fatalf("%s: the first session is refused", c.what)
 		}
+		d.Now = revocation
 		d.Do(ledger.Command{Caller: &lt.Admin, Revoke: &c.revoked})
 		d.Now = revocation.Add(time.Minute)
 		name := address

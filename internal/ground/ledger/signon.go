@@ -33,6 +33,8 @@ type Session struct {
 	// Issued is when its ID token was, or zero if that is not known, and Subject the one name that the provider never changes. Release 3.1 has neither.
 	Issued  int64  `cbor:"860,keyasint,omitempty"`
 	Subject string `cbor:"861,keyasint,omitempty"`
+	// Ahead is how many seconds, at least, the provider's clock was ahead of the ground's when it was opened.
+	Ahead int64 `cbor:"1000,keyasint,omitempty"`
 }
 
 // names are all by which it can be revoked.
@@ -123,7 +125,7 @@ func (u *update) setSignOn() *api.Error {
 
 func (u *update) openSession() Result {
 	session := *u.Open
-	session.Expires = min(cmp.Or(session.Issued, u.Time), u.Time) + sessionLife
+	session.Expires, session.Ahead = min(cmp.Or(session.Issued, u.Time), u.Time)+sessionLife, max(0, session.Issued-u.Time)
 	isRevoked := slices.ContainsFunc(session.names(), func(name string) bool {
 		until, revoked := get[int64](u.state, signOffPrefix+name)
 		return revoked && session.Issued <= until
@@ -151,6 +153,9 @@ func (u *update) openSession() Result {
 func signOff(u *update, name string) *api.Error {
 	names, until := map[string]bool{name: true}, u.Time
 	for _, session := range u.sessions {
+		if session.Expires >= u.Time { // an ID token is dated by the provider's clock, which anyone's sign-on shows
+			until = max(until, u.Time+session.Ahead)
+		}
 		if slices.Contains(session.names(), name) {
 			names[cmp.Or(session.Subject, session.Name)] = true
 		}

@@ -85,7 +85,7 @@ func (h *history) install(peer lan.Peer) {
 }
 
 func (h *history) join(peer lan.Peer) {
-	c := &computer{member: member{config: guard.Config{Fleet: root.Public(), Origin: origin, Pinned: h.roll().Issuers()}, place: peer.String()}}
+	c := &computer{member: member{config: guard.Config{Fleet: root.Public(), Origin: origin, Pinned: h.roll().IssuerToPin()}, place: peer.String()}}
 	kind := map[bool]signing.Kind{false: signing.Member, true: signing.Machine}[peer.Machine]
 	c.private, c.own = ticket(root, site, signing.Ticket).Join(h.source, kind, usualName(c.place), c.place)
 	h.add(c)
@@ -197,6 +197,11 @@ func (h *history) event() string {
 		peer := []lan.Peer{replica, lan.Machine(3)}[h.random.IntN(2)]
 		h.join(peer)
 		return fmt.Sprint("join ", peer)
+	case kind == 3 && h.random.IntN(2) == 0 && !h.origin.Ground:
+		for index := range lan.Replicas {
+			h.join(lan.Replica(index))
+		}
+		return "join all"
 	case kind == 3:
 		for index := range lan.Replicas {
 			h.install(lan.Replica(index))
@@ -249,8 +254,6 @@ func (h *history) check(before []computer) {
 			continue
 		case !want && face.place == "machine/1" && !h.roll().Outgrown(face.place) && !c.revoked: // no good member has that place
 			continue
-		case len(c.own.Keys) == 0 && judge.issued == nil && len(judge.config.Pinned) == 0, len(judge.own.Keys) == 0 && c.issued == nil && len(c.config.Pinned) == 0:
-			continue // a ticket from after the last of init's controllers names no issuer
 		case !want && face.issued != nil && h.random.IntN(2) == 0:
 			face.own = keys.Own{}
 		}

@@ -191,10 +191,7 @@ func (t ticketing) make(rules signing.Rules, signer openKey, site siteRoll, name
 	}
 	// The revocations so far go with it, so that a node which joins never believes a stolen one.
 	ticket.Secret.Chain = append(ticket.Secret.Chain, site.roll.Chain()...)
-	// If members disagree, one is false.
-	if issuers := site.roll.Issuers(); len(issuers) == 1 {
-		ticket.Issuers = issuers
-	}
+	ticket.Issuers = site.roll.IssuerToPin()
 	if site.isNew() && (site.entry.Keys.Ticketed || !site.Restored) {
 		ticket.Founds = time.Now().Add(foundsFor).Unix()
 	}

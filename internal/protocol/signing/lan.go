@@ -57,6 +57,19 @@ func (r Roll) Issuers() (issuers []Key) {
 	return inOrder(issuers)
 }
 
+// IssuerToPin is the one whose agents a new ticket's nodes should take, if any. It outlasts the
+// last of init's controllers, since the agents do. If members disagree, one is false.
+func (r Roll) IssuerToPin() []Key {
+	issuers := r.Issuers()
+	if len(issuers) == 0 {
+		issuers = r.everIssuers()
+	}
+	if len(issuers) > 1 {
+		return nil
+	}
+	return issuers
+}
+
 // Chain lists what signers have stated of the site, and the grants that lead from there to some nodes' keys.
 func (r Roll) Chain(holders ...Key) (chain []Statement) {
 	for _, c := range r.changes {

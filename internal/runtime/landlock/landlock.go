@@ -31,14 +31,26 @@ func Available() bool { return knownRights() != 0 }
 // to another. Before Linux 5.19 no rule allows that, and it fails as it does between file systems.
 func RenamesAcross() bool { return knownRights()&unix.LANDLOCK_ACCESS_FS_REFER != 0 }
 
+// ScopesSignals reports whether the kernel can keep a process from signalling others, as Linux 6.12 can.
+func ScopesSignals() bool { return version() >= 6 }
+
+// version is 0 without Landlock.
+func version() uintptr {
+	version, _, errno := unix.Syscall(unix.SYS_LANDLOCK_CREATE_RULESET, 0, 0, unix.LANDLOCK_CREATE_RULESET_VERSION)
+	if errno != 0 {
+		return 0
+	}
+	return version
+}
+
 // knownRights are those that the kernel can withhold.
 func knownRights() uint64 {
-	switch version, _, errno := unix.Syscall(unix.SYS_LANDLOCK_CREATE_RULESET, 0, 0, unix.LANDLOCK_CREATE_RULESET_VERSION); {
-	case errno != 0:
+	switch version() {
+	case 0:
 		return 0
-	case version == 1:
+	case 1:
 		return allRights &^ (unix.LANDLOCK_ACCESS_FS_REFER | unix.LANDLOCK_ACCESS_FS_TRUNCATE)
-	case version == 2:
+	case 2:
 		return allRights &^ unix.LANDLOCK_ACCESS_FS_TRUNCATE
 	}
 	return allRights
@@ -52,6 +64,8 @@ type Rules struct {
 	// Shown and Own may lie inside what is hidden.
 	Shown, Own []string
 	Volumes    []Volume
+	// OwnSignals lets it signal only what it has started, if the kernel ScopesSignals.
+	OwnSignals bool
 }
 
 // Volume is shown or owned too, but only root's links lead to it.
@@ -65,6 +79,9 @@ func (c Rules) Restrict() error { return c.restrict(knownRights()) }
 
 func (c Rules) restrict(known uint64) error {
 	handled := unix.LandlockRulesetAttr{Handled_access_fs: known}
+	if c.OwnSignals && ScopesSignals() {
+		handled.Scoped = unix.LANDLOCK_SCOPE_SIGNAL
+	}
 	fd, _, errno := unix.Syscall(unix.SYS_LANDLOCK_CREATE_RULESET, uintptr(unsafe.Pointer(&handled)), unsafe.Sizeof(handled), 0)
 	if errno != 0 {
 		return fmt.Errorf("making Landlock rules: %w", errno)

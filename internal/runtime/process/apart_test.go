@@ -166,3 +166,14 @@ func TestAHealthCommandCanPrintHoweverLongItsConfinementTakes(t *testing.T) {
 		}
 	}
 }
+
+func TestAnInstanceThatSharesItsUserSignalsOnlyItsOwn(t *testing.T) {
+	needRoot(t)
+	r, other := newRigAs(t, "4321"), exec.Command("sleep", "600")
+	other.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: 4321, Gid: 4321}}
+	must(0, other.Start())
+	defer func() { _, _ = other.Process.Kill(), other.Wait() }()
+	try := fmt.Sprintf("kill -0 %d 2>/dev/null && echo other; sleep 600 & kill $! && echo own", other.Process.Pid)
+	r.prints(script("instance", try), map[bool]string{false: "other\nown\n", true: "own\n"}[landlock.ScopesSignals()])
+	r.prints(hook("hook", try), "other\nown\n")
+}

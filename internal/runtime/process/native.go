@@ -160,6 +160,10 @@ func (n *native) Plan(launch Launch) (Plan, error) {
 	if !launch.Hook {
 		request.Kind = shim.Service
 	}
+	// A hook or a health command may have to signal its app's instance, which Landlock cannot tell from another's.
+	if request.Landlock != nil {
+		request.Landlock.OwnSignals = !launch.Hook || launch.Spec.RunsOnce()
+	}
 	request.Env = append(request.Env, Marker(launch.ID))
 	// A capability means nothing in a user namespace, so a restore that has one is only watched.
 	if launch.Restore && runAs == agentsOwn && len(request.Capabilities) == 0 && shim.CanFreezeMounts() {
