@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"lodestar/internal/lab/draw"
-	"lodestar/internal/lab/score"
 	"lodestar/internal/lab/sim"
 	"lodestar/internal/platform/knownbug"
 )
@@ -13,24 +12,21 @@ import (
 // Once a case keeps the promises, its folder moves up to testdata.
 func TestKnownBugTheOpenSeedsKeepThePromises(t *testing.T) {
 	t.Parallel()
-	for _, seed := range []string{
-		"7836",     // the ground drops a request that was signed before its site heard of its new key
-		"77001506", // a box's newest crate is on none of its site's computers
-		"84700054", // after a declaration, an app that had settled is down for one more round trip, until its intent is sent again
+	for seed, breach := range map[string]string{
+		"7836":     "has been left running versions []",     // the ground drops a request that was signed before its site heard of its new key
+		"77001506": "keeps its newest crate on 0 computers", // a box's newest crate is on none of its site's computers
+		"84700054": "has been left running versions []",     // after a declaration, an app that had settled is down for one more round trip, until its intent is sent again
 	} {
-		t.Run(seed, func(t *testing.T) { showsABreach(t, seed) })
+		t.Run(seed, func(t *testing.T) { showsABreach(t, seed, breach) })
 	}
 }
 
 func TestLimitALoneComputerThatIsPutBackMayLeaveNoTraceOfAGeneration(t *testing.T) {
-	for _, finding := range showsABreach(t, "77000968") {
-		if !strings.HasSuffix(finding.Text, "superseded, but it ran") {
-			t.Errorf("the limit does not cover this: %v", finding)
-		}
-	}
+	showsABreach(t, "77000968", "superseded, but it ran")
 }
 
-func showsABreach(t *testing.T, seed string) []score.Finding {
+// showsABreach fails the test for a finding that lacks the breach's words.
+func showsABreach(t *testing.T, seed, breach string) {
 	t.Parallel()
 	// Any change to a message's size moves the moments at which faults strike. A bug is gone only if no timing shows it.
 	const timings = 24
@@ -44,9 +40,14 @@ func showsABreach(t *testing.T, seed string) []score.Finding {
 		if err != nil {
 			t.Fatal(err)
 		}
+		for _, finding := range outcome.Broken {
+			if !strings.Contains(finding.Text, breach) {
+				t.Errorf("timing %d has another breach: %v", timing, finding)
+			}
+		}
 		if outcome.Err() != nil || timing == timings {
 			knownbug.Shows(t, outcome.Err)
-			return outcome.Broken
+			return
 		}
 	}
 }
