@@ -122,6 +122,7 @@ To learn the design, begin with [custody](custody-by-state.md), [scheduling](sch
 - [Placement is not in the log](placement.md)
 - [Probation](probation.md)
 - [Going back rests on what the cluster ran](going-back-from-facts.md)
+- [Going back, judged by every short history](the-short-histories.md)
 - [The controller decides, then acts](controller-step.md)
 - [A site's calendar](calendar.md)
 - [Reservations](reservations.md)

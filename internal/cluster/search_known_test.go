@@ -2,15 +2,33 @@ package cluster
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
+	"lodestar/api"
 	"lodestar/internal/platform/knownbug"
 	"lodestar/internal/protocol/message"
 )
 
-// openRules are those that the bugs below break.
-var openRules = []string{"after-loss-and-failure-group-apart", "group-apart"}
+// These are the simplest of the histories that still go wrong.
+var (
+	passesSkippedDeploy = []string{"deep: deploy deploy deliver last-good rollback", "pairs: both both-cache-broken contact undo"}
+	partsGroup          = []string{
+		"pairs: both-cache-probation contact api cancel-api fail", "pairs: both-cache-probation contact api fail cancel-api",
+		"pairs: both-cache-probation contact fail api cancel-api", "pairs: both-api-broken contact api deliver cancel-api",
+	}
+	// Each of these ends otherwise with deliver in place of contact.
+	dependsOnReports = []string{
+		"pairs: both contact api both-cache-broken", "pairs: both contact cache last-good-api", "pairs: both-api-broken deliver last-good-api contact api",
+	}
+)
+
+// isNew is for a line of the search's findings.
+func isNew(finding string) bool {
+	words, _, _ := strings.Cut(finding, ": ")
+	return !slices.ContainsFunc(slices.Concat(passesSkippedDeploy, partsGroup, dependsOnReports), func(open string) bool { return strings.HasSuffix(open, ": "+words) })
+}
 
 // judgeHistory plays one that is written as "family: words".
 func judgeHistory(t *testing.T, history string) error {
@@ -36,6 +54,11 @@ func TestHistoriesThatOnceWentBackWrongly(t *testing.T) {
 		"wide: deploy deliver rollback broken", "wide: hotfix probation words", "wide: hotfix-probation words last-good",
 		"wide: staged hotfix words deliver rollback", "wide: probation contact staged staged cancel",
 		"wide: broken deploy deliver rollback-hotfix words", "calendar: freeze-soon deploy deploy rollback", "calendar: freeze deploy deploy lift rollback",
+		"pairs: both-cache-probation deliver both-cache-broken", "pairs: both-cache-probation deliver api", "pairs: both-cache-probation both undo",
+		"pairs: both-cache-probation api cancel-api", "pairs: both-cache-probation api deliver cancel-api", "pairs: both-api-broken deliver both undo",
+		"pairs: both-api-broken both deliver undo", "pairs: both-cache-broken both contact undo", "pairs: both-cache-broken contact both deliver undo",
+		"pairs: both-cache-probation contact fail both undo", "pairs: both-cache-probation deliver both-cache-probation deliver undo",
+		"deep: probation contact staged deploy deliver rollback", "deep: probation contact deploy deliver cancel",
 		"slow: probation deliver deploy deploy rollback-hotfix words", "hooks: probation", "hooks: staged deploy deliver rollback",
 	} {
 		if err := judgeHistory(t, history); err != nil {
@@ -46,7 +69,7 @@ func TestHistoriesThatOnceWentBackWrongly(t *testing.T) {
 
 func TestKnownBugARollbackPassesNoDeployThatTheClusterSkipped(t *testing.T) {
 	t.Parallel()
-	showKnown(t, "deep: deploy deploy deliver last-good rollback")
+	showKnown(t, passesSkippedDeploy...)
 }
 
 func TestKnownBugAClusterReturnsToAGoodReleaseThatTwoOthersDisplaced(t *testing.T) {
@@ -59,7 +82,38 @@ func TestKnownBugAClusterReturnsToAGoodReleaseThatTwoOthersDisplaced(t *testing.
 	knownbug.Shows(t, func() error { return err })
 }
 
-func TestKnownBugAGroupRevertsToOneCommit(t *testing.T) {
+func TestKnownBugCancellingOneAppLeavesItsGroupOnOneCommit(t *testing.T) {
 	t.Parallel()
-	showKnown(t, "pairs: both-cache-probation", "pairs: both-cache-probation deliver both-cache-broken", "pairs: both-cache-probation deliver api")
+	showKnown(t, partsGroup...)
+}
+
+func TestKnownBugACommitThatTakesAnAppAlongEndsAsOneThatDoesNot(t *testing.T) {
+	t.Parallel()
+	for _, history := range dependsOnReports {
+		end := func(words string) string { return families["pairs"].play(t, strings.Fields(words)[1:], false).end }
+		knownbug.ShowsIf(t, end(history) != end(strings.ReplaceAll(history, "contact", "deliver")), history)
+	}
+}
+
+func TestKnownBugCodeThatWasRolledBackAloneReturnsAfterLostDisks(t *testing.T) {
+	t.Parallel()
+	for _, alone := range []bool{false, true} {
+		s := &stage{served: newServed(t)}
+		for _, commit := range [][2]string{{"m1", "old"}, {"m2", "new"}} {
+			s.save(filesOf(model, 0, commit[0]), codeFor(commit[1]))
+			s.contact()
+		}
+		submitOn(s.ground, api.Submission{Action: api.Rollback, App: web})
+		if !alone {
+			submitOn(s.ground, api.Submission{Action: api.Rollback, App: model})
+		}
+		s.contact()
+		equal(t, "the models before the loss", s.models(), "m1 m1 m1")
+		s.loseDisks()
+		if alone {
+			knownbug.ShowsIf(t, s.running() == "", "nothing runs")
+		} else {
+			equal(t, "the models after it", s.models(), "m1 m1 m1")
+		}
+	}
 }

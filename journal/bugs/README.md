@@ -854,6 +854,8 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A deployer could bring back a privileged release](chosen-return-needs-no-rights.md)
 - [A cancelled `--break-freeze` let a migration or a purge into the freeze](cancelled-deploy-breaks-a-freeze.md)
 - [A rollback went forward to a release that had only waited](rollback-starts-what-only-waited.md)
+- [A group reverted to a pair that no commit had](group-reverts-apart.md)
+- [A return let a release off its probation](return-ends-a-probation.md)
 - [A cancellation drops a `--to last-good` that has yet to begin](cancellation-drops-a-waiting-last-good.md)
 - [One fast clock lost every site's samples, and `events` left things out in silence](logbook-under-a-fast-clock-or-at-its-limits.md)
 - [`wait` never ended behind a proxy that buffers, and paging went round for ever](wait-behind-a-buffering-proxy.md)

@@ -8,6 +8,8 @@
 
 **Fix.** The step names what was chosen. A version says which hotfix its settings are of, and reports say that of the fallback. `Serving` is no longer the fallback if the floor shows that something later had succeeded, which needed no new field.
 
+The tester of this fix found that it dropped the settings of a hotfix that 4.0 had run, whose version names none. `unnamedFix` works those out from the steps. A choice that 4.0 had reported also stayed unnamed, so the answer to a loss names it from the last status.
+
 **Cost.** After such a loss, the fallback no longer stands in while the later release is being proven.
 
 **Tests.** The search's `after-loss-` rules.

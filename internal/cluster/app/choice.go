@@ -26,13 +26,18 @@ func returnTo(r *Record, undone func(generation uint64) bool, goodBelow uint64) 
 	return known.Ran{}, false
 }
 
+// keptOut reports whether a generation has begun and changed nothing, so that an intent's leave to break a freeze must not let it through.
+func keptOut(r *Record, intent message.Intent, generation uint64) bool {
+	return intent.BreaksFreeze && generation == r.Generation && r.Timed == generation && r.NothingTried()
+}
+
 // ownChoice is what the cluster has run that a return goes to. It is false if there is none, or the ground's target comes first.
 func ownChoice(r *Record, intent message.Intent) (known.Ran, bool) {
 	goodBelow := intent.Generation
 	if intent.Cancels {
 		goodBelow = intent.GoodBelow
 	}
-	ran, found := returnTo(r, intent.TakesBack, goodBelow)
+	ran, found := returnTo(r, func(generation uint64) bool { return intent.TakesBack(generation) || keptOut(r, intent, generation) }, goodBelow)
 	if target := intent.Otherwise; found && target != nil && ran.Generation < target.Generation {
 		found = slices.ContainsFunc(r.Outcomes, func(o Outcome) bool {
 			return o.Outcome.Generation == target.Generation && o.Outcome.State == message.Failed

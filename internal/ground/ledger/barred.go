@@ -42,7 +42,16 @@ func calendarOf(l *Ledger, pair *Pair, step Step, keepsWindow bool) (message.Cal
 	return message.Calendar{Freezes: slices.Concat(pair.site.thawed, pair.site.Calendar().Freezes)}, workOf(l, pair, step, app, keepsWindow)
 }
 
+// gotGoing reports whether the cluster has reported a step begun, and not that it waits for the calendar again, or else a newer one.
+func (p *Pair) gotGoing(step Step) bool {
+	reported := reportedOf(p)
+	return p.Begun(step) && (reported.Generation != step.Generation || reported.About != message.NoteUntimely)
+}
+
 func (p *Pair) reportedWait(step Step) (reason message.Reason, waits bool) {
+	if p.Begun(step) && !p.gotGoing(step) {
+		return message.ForFreeze, true
+	}
 	waiting := p.Reported().Waiting
 	if at := slices.IndexFunc(waiting, func(w message.Waiting) bool { return w.Generation == step.Generation }); at >= 0 {
 		return waiting[at].Reason, true
@@ -79,7 +88,7 @@ func mayWait(l *Ledger, pair *Pair, step Step, now int64) bool {
 
 // untimely reports whether a freeze or its window has kept a step from beginning all the while until some time.
 func (l *Ledger) untimely(pair *Pair, step Step, until int64) bool {
-	began := step.Outcome.State != message.Superseded && (step.Settled() || pair.Begun(step))
+	began := step.Outcome.State != message.Superseded && (step.Settled() || pair.gotGoing(step))
 	if began || pair.PassesCalendar(step) {
 		return false
 	}
@@ -134,7 +143,7 @@ func resumeTarget(l *Ledger, pair *Pair, step *Step) {
 	for _, target := range slices.Backward(pair.Steps) {
 		if target.Origin != step.Origin || step.Origin == 0 {
 			continue
-		} else if target.Settled() || pair.Begun(target) {
+		} else if target.Settled() || pair.gotGoing(target) {
 			return
 		}
 		step.Resumes = target.Action == api.Deploy || target.Resumes

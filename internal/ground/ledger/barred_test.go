@@ -55,3 +55,23 @@ func TestACancellationLetsNoDeployIntoAFreezeThatReplacedAnother(t *testing.T) {
 	saved(t, d.Submit(cancel), 4)
 	equal(t, "it breaks the freeze for generation 2", newest(d, "a").BreaksFreeze, false)
 }
+
+func TestGoingBackLetsNoDeployIntoAFreezeThatBeganAndChangedNothing(t *testing.T) {
+	t.Parallel()
+	for _, command := range []string{"rollback", "cancel"} {
+		d := lt.New()
+		play(t, d, "deploy 1, runs, deploy 2, a day")
+		d.Do(ledger.Command{Caller: &lt.Admin, Freeze: &api.Freezing{Targets: lt.On("a"), Until: d.Now.Add(48 * time.Hour)}})
+		late := message.AppStatus{App: lt.App, Generation: 2, State: message.RollingOut, Release: lt.Release(2).Short(), About: message.NoteUntimely}
+		d.Hear("a", message.Report{Time: d.Now.Unix(), Apps: []message.AppStatus{late}})
+		play(t, d, "deploy 3")
+		back := order(d, command)
+		back.BreakFreeze = true
+		saved(t, d.Submit(back), 4)
+		equal(t, command+" starts generation 2 in the freeze", newest(d, "a").BreaksFreeze && newest(d, "a").Origin == 2, false)
+		fix := lt.Deploy(2, "a")
+		fix.Hotfix, fix.BreakFreeze = &api.Hotfix{}, true
+		saved(t, d.Submit(fix), 6)
+		equal(t, "a hotfix starts its release there", newest(d, "a").BreaksFreeze, false)
+	}
+}

@@ -317,7 +317,8 @@ func (u *update) breakFreeze(app string, generation uint64, clusters []string) *
 // breaksFreeze is for a step that is about to join a pair. With a hotfix, only the fix does: the new release behind it is what the freeze is against.
 func (s Submit) breaksFreeze(pair *Pair, step Step) bool {
 	followsFix := s.Submission.Action == api.Deploy && s.Submission.Hotfix != nil && s.hotfix == nil
-	return s.Submission.BreakFreeze && (!followsFix || step.Release.Short() == pair.Reported().Release)
+	reported := reportedOf(pair)
+	return s.Submission.BreakFreeze && (!followsFix || step.Release.Short() == reported.Release && reported.About != message.NoteUntimely)
 }
 
 // checkGroupWindows refuses a batch with a group whose apps have different windows, or

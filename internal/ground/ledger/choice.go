@@ -267,10 +267,14 @@ func (c choice) note(step *Step) {
 		step.Stamp, step.Commits, step.Version, step.Resumes = deploy.Stamp, deploy.Commits, deploy.Version, false
 		step.Ties.Group, step.Ties.Awaits, step.Ties.Excludes = nil, nil, nil
 	}
+	settings := outcome.Fix
+	if settings == 0 && deploy.Origin != 0 {
+		settings = c.unnamedFix(*step, deploy.Origin)
+	}
 	step.runs(deploy)
 	step.Sure = 0
 	if deploy.Origin != 0 {
-		step.Settings, step.Sure, step.LastGood, step.Tentative = outcome.Fix, step.Generation, false, deploy.Tentative
+		step.Settings, step.Sure, step.LastGood, step.Tentative = settings, step.Generation, false, deploy.Tentative
 		origin := l.OriginOf(pair.Cluster, pair.App, *step)
 		step.Team, step.Needs = origin.Spec.Team, len(origin.SpecOn(pair.Cluster).AllNeeds()) > 0 || !step.Ties.IsZero()
 	}

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"lodestar/api"
+	"lodestar/internal/content/digest"
 	"lodestar/internal/ground/ledger"
 	lt "lodestar/internal/ground/ledger/ledgertest"
 	"lodestar/internal/protocol/level"
@@ -136,4 +137,28 @@ func TestADeployThatIsTakenBackLendsNoLeaveToBreakAFreeze(t *testing.T) {
 	equal(t, "before the cancellation", passes(), true)
 	play(t, d, "cancel")
 	equal(t, "after it", passes(), false)
+}
+
+func TestAChoiceKeepsTheSettingsOfAHotfixThatThePreviousReleaseRan(t *testing.T) {
+	t.Parallel()
+	d, deploy := lt.New(), lt.Deploy(2, "a")
+	play(t, d, "deploy 1, runs")
+	deploy.Hotfix = &api.Hotfix{}
+	saved(t, d.Submit(deploy), 3)
+	d.Report("a", 2, message.Running, 1)
+	for range 2 {
+		play(t, d, "rollback last-good")
+		hearChoice(d, 1)
+		equal(t, "the settings that it has", d.Pair("a", lt.App).Newest().Settings, 2)
+	}
+}
+
+func TestAChoiceThatThePreviousReleaseReportedOutlastsALossOfDisks(t *testing.T) {
+	t.Parallel()
+	d := lt.New()
+	play(t, d, "deploy 1, runs, deploy 2 probation, pause, deploy 3, cancel")
+	status := message.AppStatus{App: lt.App, Generation: 4, State: message.Running, Good: 2, Release: lt.Release(2).Short()}
+	d.Hear("a", message.Report{Apps: []message.AppStatus{status}, Held: []digest.Short{status.Release}})
+	d.Do(d.EpochRequestCommand(&ledger.Heard[message.EpochRequest]{Cluster: "a", Body: message.EpochRequest{Nonce: 1}}))
+	equal(t, "the release that it is sent", d.Pair("a", lt.App).Newest().Release, lt.Release(2))
 }

@@ -350,7 +350,7 @@ func (u *update) noteBase(pair *Pair, step *Step) {
 // SpecAsOf is how the step that a cluster falls back to ran as of a later generation: with the settings of the hotfix that
 // its report names. Release 4.0 names none, so for what that ran, it is taken to be the last that succeeded.
 func (l *Ledger) SpecAsOf(pair *Pair, good Step, generation uint64) spec.App {
-	if pair.Shown != nil && (pair.Shown.Status.GoodFix != 0 || good.Outcome.Origin != 0) {
+	if pair.Shown != nil && (pair.Shown.Status.GoodFix != 0 || good.Outcome.Fix != 0) {
 		good.Settings = pair.Shown.Status.GoodFix
 		return l.Intent(pair, good).Spec
 	}

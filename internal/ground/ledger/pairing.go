@@ -26,6 +26,8 @@ func (l *Ledger) rejoin(pair *Pair, step *Step) {
 	for app, member := range target.Ties.Group {
 		switch other := l.Pair(pair.Cluster, app); {
 		case other == nil:
+		case !cancels && (!target.ran() || isUndecided(l, pair, target)):
+			step.Ties.Group, step.Ties.Retries = step.Ties.Group.AtLeast(spec.Needs{app: member}), true
 		case step.Resumes, cancels && other.Newest().Meets(member) && !other.turnedBack(other.Newest()):
 			step.Ties.Group = step.Ties.Group.AtLeast(spec.Needs{app: member})
 		case cancels: // that app has gone back, and to wait for it would be in vain
@@ -78,12 +80,16 @@ func (p *Pair) turnedBack(step Step) bool {
 // lostItsPartner reports whether a step was passed over, and a return to it would have nothing of its own commit to run with: what it
 // awaited has failed, and only a later commit of both has mended that. Files that were skipped count too, unless they go back as well.
 func (l *Ledger) lostItsPartner(pair *Pair, step Step, together bool) bool {
-	if step.Outcome.State != message.Superseded || step.Lost {
+	waits := together && !step.Settled() && !pair.Begun(step)
+	if step.Outcome.State != message.Superseded && !waits || step.Lost {
 		return false
 	}
 	return slices.ContainsFunc(slices.Collect(maps.Keys(step.Ties.Awaits)), func(app string) bool {
 		other := l.Pair(pair.Cluster, app)
 		if other == nil {
+			return false
+		}
+		if awaited, _ := l.Step(pair.Cluster, app, step.Ties.Awaits[app]); waits && awaited.Outcome.State != message.Failed {
 			return false
 		}
 		lost := false

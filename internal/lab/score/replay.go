@@ -173,7 +173,7 @@ func (r *replayer) checkStart(e record.Event) {
 	switch own := r.intent(e.Generation); {
 	case own != nil && own.version == e.Version:
 		r.try(own, e)
-	case r.onlyGroundKnowsGood(e.T) && r.shownGood(e.Version, e.T):
+	case r.onlyGroundKnowsGood(e.T) && r.shownGood(e.Version, e.T), r.revertsPastUndone(own, e.Version):
 		r.good[e.Version] = never
 	case r.oldDiskKnowsGood(e.Version, e.T):
 	case !r.stillGood(e.Version, e.T), own != nil && !own.op.Broken && r.proven(own, e.T):
@@ -182,6 +182,25 @@ func (r *replayer) checkStart(e record.Event) {
 	if before := r.onMachine[e.Machine].Generation; e.Generation < before {
 		r.broke(Ordered, e.T, "machine %d started generation %d after %d", e.Machine, e.Generation, before)
 	}
+}
+
+// revertsPastUndone reports whether a broken deploy has superseded a rollback, and a version is the good one before that which was to be left.
+func (r *replayer) revertsPastUndone(own *intent, version int) bool {
+	replaced, wasGood := r.good[version]
+	since := func(other float64) bool { return replaced < other && other != never }
+	if own == nil || !own.op.Broken || !wasGood || slices.ContainsFunc(slices.Collect(maps.Values(r.good)), since) {
+		return false
+	}
+	for _, in := range slices.Backward(r.intents) {
+		switch {
+		case in.generation >= own.generation, in.op.Broken:
+		case in.settled != never:
+			return false
+		case in.op.Kind == scenario.Rollback:
+			return true
+		}
+	}
+	return false
 }
 
 func (r *replayer) noteStart(e record.Event) {

@@ -88,8 +88,10 @@ func checkReturns(p *placement) {
 // staged for later, or, for a rollback, one that has failed in another try or whose commit was undone.
 func mayPassOver(p *placement, back, served *intent) bool {
 	stillStaged := served.Staged != 0 && served.At+served.Staged > back.From
+	release := p.outcome(served.Generation).Release
+	failedAlike := func(o api.Outcome) bool { return o.State == api.StateFailed && (o.Release == release || release == "") }
 	failedOnce := slices.ContainsFunc(p.log.Ground.History[p.app], func(g api.Generation) bool {
-		return g.Generation < back.Generation && slices.ContainsFunc(g.Clusters, func(o api.Outcome) bool { return o.State == api.StateFailed })
+		return g.Generation < back.Generation && slices.ContainsFunc(g.Clusters, failedAlike)
 	})
 	return stillStaged || back.Verb == Rollback && (failedOnce || served.With != nil)
 }

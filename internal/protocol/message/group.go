@@ -18,6 +18,8 @@ type Ties struct {
 	Excludes map[string]spec.Generations `cbor:"5,keyasint,omitempty"`
 	// Rejoins is the Group of a rollback, as it is sent. Release 3.0 would have even that wait for a Group.
 	Rejoins spec.Needs `cbor:"480,keyasint,omitempty"`
+	// Retries marks the undoing of a change, whose Rejoins are not known to have passed. Those are tried again with it, even if they have failed.
+	Retries bool `cbor:"940,keyasint,omitempty"`
 	// Suits is for Files. It has the generation of a user that they changed with, once older code has taken its place in Group.
 	Suits spec.Needs `cbor:"490,keyasint,omitempty"`
 	// Outlasts is for a removal in a change. It names the app's users that are removed or rolled back with it, which go first.

@@ -1,0 +1,27 @@
+# Going back, judged by every short history
+
+## The problem
+
+For three releases running, most wrong answers were in rollbacks, cancellations and reverts. Testers found 17 more in 4.0, and none needed over four commands. The drawn tests lacked the acts, and their judges had been taught the product's own answers: two listed histories demanded a wrong one.
+
+## The search
+
+`cluster/search_test.go` plays every history within some bounds on a real ledger, controller and agents. The model in `search_model_test.go` judges it, and [the manual](../docs/rollouts.md#which-release-runs) states that model. A refused command is not played, so each family must keep 97% of the histories that 4.0 accepts.
+
+The model was changed where it was silent or wrong. A deploy falls back past an undone release only as far as the one that the cluster remembers. An undoing that fails may leave the whole undone commit. And the model first took the cluster's word on whether a return has a probation, which hid [a bug](bugs/return-ends-a-probation.md) until a tester found it.
+
+## The choices
+
+| Question | Chosen | Not chosen |
+|---|---|---|
+| Where does a chosen return keep its target? | In the step's own origin and release, so that shipping, quota and rights need no new code. `Step.Certain` hides it from what operators are told | A field beside them. 4.0 could skip that, but some 60 readers would each need an accessor. The price is that targets wait for the ground's level 5 |
+| What if a deploy supersedes a rollback? | It carries the marks, and the fallback changes as it begins | Making it wait. A mistaken rollback would then run its down-migration |
+| What if the cluster has forgotten a good release that is newer than the ground's target? | The rollback fails | Taking the target, which was built first. A drawn history then started old code on the forgotten release's data |
+| What served before a loss of disks? | The floor already shows that something later than the fallback succeeded | A new field in the answer |
+| An undoing onto a group that has not passed? | It is a group too, in which only the returns' own failures count | Refusing it. Counting any failure of a member was tried first, and reverted one app for the failure that was being retried |
+
+## What is left
+
+- The search has no jobs, Files, waves or crew, and nothing arrives in mid-rollout. `way_back_test.go` draws jobs, waves and the crew.
+- It runs both ends as this program. Steps that 4.0 stored have ledger tests only.
+- The histories that still go wrong are listed in `search_known_test.go`, and in the README.
