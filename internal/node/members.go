@@ -43,6 +43,9 @@ func newMembership(node config.Node, l loop.Loop, credentials config.Credentials
 // openRing is for a node that has its site's keys.
 func (m *membership) openRing(private keys.Private, charter message.Charter) *keys.Ring {
 	keeping := keys.Keeping{Own: m.file.Own, Save: m.save, Random: rand.Reader}
+	if m.node.Role == config.Controller {
+		keeping.Issuer = m.file.Issuer
+	}
 	// Nobody may hear of a key that a restart would lose. A full disk must not keep a node down, so it goes on without one.
 	if m.unsaved && m.save(m.file.Own) != nil && m.file.Own.Inbox == (keys.Secret{}) {
 		keeping, m.file.Own = keys.Keeping{}, keys.Own{}

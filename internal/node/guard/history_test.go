@@ -106,10 +106,14 @@ func (h *history) confer() {
 				continue
 			}
 			if c.own.Statements = signing.Union(c.own.Statements, h.filed); c.private.Node != 0 {
-				keys.OpenRing(c.private, h.charter, keys.Keeping{Own: c.own, Random: h.source, Save: func(own keys.Own) error {
+				keeping := keys.Keeping{Own: c.own, Random: h.source, Save: func(own keys.Own) error {
 					c.own = own
 					return nil
-				}})
+				}}
+				if c.issued != nil {
+					keeping.Issuer = keys.IssuerKey(c.config.Issuer)
+				}
+				keys.OpenRing(c.private, h.charter, keeping)
 			}
 			h.filed = signing.Union(h.filed, c.own.Statements)
 		}
@@ -315,5 +319,28 @@ func TestANameMeansOneNodeAndTheOthersAreListed(t *testing.T) {
 	}
 	if stay := roll.EffectOf(must(roll.RevokeNamed([]string{"init/machine/3"}, false))).Stay; len(stay) != lan.Replicas+1 {
 		t.Errorf("these are said to stay good: %v", stay)
+	}
+}
+
+func TestAnAgentIsRevokedAgainUnderANewIssuer(t *testing.T) {
+	h := newHistory(t, 1)
+	h.sign(h.roll().RevokeNamed([]string{"machine/3"}, false))
+	outlived, stolen := h.roll().EndedCertificates(), written(lan.Machine(3), 1)
+	for _, c := range h.computers[:lan.Replicas] {
+		renewed := written(must(keys.PeerNamed(c.place)), 1)
+		c.config, c.issued = renewed.config, renewed.issued
+		c.config.Outlived = outlived
+	}
+	h.confer()
+	if keys := len(h.computers[0].own.Keys); keys != 2 {
+		t.Errorf("a controller has %d keys after one change of issuer", keys)
+	}
+	if err := shake(t, h.computers[0].tls(), stolen.tls()); err != nil {
+		t.Fatalf("before its theft: %v", err)
+	}
+	signed := h.sign(h.roll().RevokeNamed([]string{"machine/3"}, false))
+	h.confer()
+	if !signed || shake(t, h.computers[0].tls(), stolen.tls()) == nil {
+		t.Errorf("it is still admitted; its revocation was signed: %v", signed)
 	}
 }

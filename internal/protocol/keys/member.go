@@ -155,16 +155,25 @@ func (r *Ring) grantedBy(derived Secret, known *directory) signing.Statement {
 	return derived.grant(known.root, r.private.Node, own.Keys[0], signing.Grant{Kind: signing.Member, Name: own.Name, Badge: own.Badge})
 }
 
-// succeed makes the node a new key if a rotation asks for one.
+// succeed makes the node a new key if a rotation asks for one, or its site has another issuer.
 func (r *Ring) succeed(known *directory) *directory {
 	roll, own := known.rollOf(r.private.Node), r.keeping.Own
 	latest, good := r.memberKey(roll)
-	// It falls when a signer does, whose thief may have asked for the highest.
-	if !good || roll.Rotation == own.Rotation {
+	if !good {
+		return known
+	}
+	var badge signing.Badge
+	entry, _ := roll.Good(latest.Public())
+	// If a later key is not good, another would be no better.
+	if isLast := latest == own.Keys[len(own.Keys)-1]; isLast && entry.Issuer != (signing.Key{}) && entry.Issuer != r.keeping.Issuer {
+		badge.Issuer = r.keeping.Issuer
+	}
+	// The rotation falls when a signer does, whose thief may have asked for the highest.
+	if roll.Rotation == own.Rotation && badge == (signing.Badge{}) {
 		return known
 	}
 	successor := NewSecret(r.keeping.Random)
-	next := known.with([]signing.Statement{latest.grant(known.root, roll.Site, successor, signing.Grant{Kind: signing.Member, First: r.own[0].public})})
+	next := known.with([]signing.Statement{latest.grant(known.root, roll.Site, successor, signing.Grant{Kind: signing.Member, First: r.own[0].public, Badge: badge})})
 	own.Keys, own.Rotation, own.Statements = append(slices.Clip(own.Keys), successor), roll.Rotation, next.kept(roll.Site)
 	if r.keeping.Save(own) != nil {
 		return known // nobody may hear of a key that a restart would lose

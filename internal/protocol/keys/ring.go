@@ -35,6 +35,8 @@ type Keeping struct {
 	Own Own
 	// Save replaces Own durably. It is called on the loop, and seldom.
 	Save func(Own) error
+	// Issuer, if set, is that of the node's certificate now. The node names a new one in a successor's grant, so that its certificates can be revoked.
+	Issuer signing.Key
 	// Random is crypto/rand's, but in a simulation.
 	Random io.Reader
 }

@@ -47,10 +47,10 @@ func (r Roll) EndedCertificates() (ended []Certificate) {
 	return ended
 }
 
-// Issuers lists those that the good members name.
+// Issuers lists those that the good members name with their latest keys.
 func (r Roll) Issuers() (issuers []Key) {
 	for _, e := range r.Entries {
-		if e.Good && e.Kind == Member && e.Issuer != (Key{}) {
+		if e.Good && e.Kind == Member && e.Issuer != (Key{}) && !slices.ContainsFunc(r.successors(e), r.IsMember) {
 			issuers = append(issuers, e.Issuer)
 		}
 	}
@@ -60,14 +60,17 @@ func (r Roll) Issuers() (issuers []Key) {
 // IssuerToPin is the one whose agents a new ticket's nodes should take, if any. It outlasts the
 // last of init's controllers, since the agents do. If members disagree, one is false.
 func (r Roll) IssuerToPin() []Key {
-	issuers := r.Issuers()
-	if len(issuers) == 0 {
-		issuers = r.everIssuers()
+	if issuers := r.presentIssuers(); len(issuers) == 1 {
+		return issuers
 	}
-	if len(issuers) > 1 {
-		return nil
+	return nil
+}
+
+func (r Roll) presentIssuers() []Key {
+	if issuers := r.Issuers(); len(issuers) > 0 {
+		return issuers
 	}
-	return issuers
+	return r.everIssuers()
 }
 
 // Chain lists what signers have stated of the site, and the grants that lead from there to some nodes' keys.

@@ -63,10 +63,12 @@ func (r Roll) resolve(name string) (_ Entry, unlisted string, _ error) {
 		}
 		listed = listed || e.isOfInit(place)
 	}
-	ended := slices.ContainsFunc(r.EndedCertificates(), func(c Certificate) bool { return c.Place == place })
-	if place != "" && !listed && !ended && len(r.everIssuers()) > 0 {
+	issuers := r.presentIssuers()
+	inForce := slices.ContainsFunc(issuers, func(issuer Key) bool { return !r.Ends(Certificate{Issuer: issuer, Place: place}) })
+	if place != "" && !listed && inForce {
 		unlisted = place
 	}
+	ended := len(issuers) > 0 && !inForce
 	switch {
 	case len(found) == 1 && unlisted == "":
 		return found[0], "", nil

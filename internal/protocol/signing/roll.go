@@ -1,6 +1,7 @@
 package signing
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"slices"
 )
@@ -158,6 +159,9 @@ func (g Grant) passOn(next Grant) (_ Grant, allowed bool) {
 	case CrewTicket:
 		return joined, next.First == Key{} && next.Kind == Machine
 	case Member, Machine:
+		if g.Issuer != (Key{}) { // it may have been given a certificate of another
+			g.Issuer = cmp.Or(next.Issuer, g.Issuer)
+		}
 		return Grant{Kind: g.Kind, Key: next.Key, Name: g.Name, Inbox: g.Inbox, First: g.Holder(), Badge: g.Badge}, next.First == g.Holder()
 	}
 	return Grant{}, false
