@@ -16,7 +16,6 @@ func newDock(c *Controller) *outbox.Dock {
 		Lost:       func(loss message.Loss) { c.recordLosses([]message.Loss{loss}) },
 		Purged:     func(app string) uint64 { return c.keeper.App(app).Purge },
 		Remembered: func(box message.Box) int64 { return c.keeper.Site().Crates.Of(box).Order },
-		Mark:       func(mark message.CrateMark, done func()) { storeMark(c.keeper, mark, done) },
 		Changed:    c.reporter.changed,
 		Heard:      func() { c.wake.Within(0) },
 	})

@@ -5,7 +5,6 @@ import (
 	"lodestar/internal/cluster/order"
 	"lodestar/internal/platform/disk"
 	"lodestar/internal/platform/replica"
-	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/spec"
 )
 
@@ -15,6 +14,3 @@ func HasGoodUpgrade(kv disk.Reader) bool {
 	r, _ := order.Decode[app.Record](stored) // the controller says why it cannot be read
 	return r.Good != nil || r.Floor.Good != nil && r.Floor.Good.Generation > r.Removed
 }
-
-// marksBeforeTaking is false while a leader may be of 4.0, which marks a crate only after its files have been taken.
-func marksBeforeTaking(site level.Level) bool { return site >= level.Fifth }

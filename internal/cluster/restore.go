@@ -2,11 +2,9 @@ package cluster
 
 import (
 	"fmt"
-	"slices"
 
 	"lodestar/internal/cluster/app"
 	"lodestar/internal/cluster/homes"
-	"lodestar/internal/cluster/keeper"
 	"lodestar/internal/cluster/known"
 	"lodestar/internal/cluster/order"
 	"lodestar/internal/cluster/place"
@@ -28,14 +26,8 @@ func (c *Controller) copyFor(a *tracked, restore spec.Restore, machine int) orde
 		purged = 0
 	}
 	waiver := value.Homes.Waiver.For(machine, restore.From)
+	// The keepers' mark cannot stand in for the absent: it is recorded only after its crate's files have been taken.
 	crate, absence, sure := c.outbox.Newest(box, waiver.Absence)
-	// The keepers' mark stands in for one absent controller. It may be on as few as one machine, so all that keep it must be here.
-	if site := c.keeper.Site(); absence != 0 && site.Crates.Has(box) && crate.Order >= c.newestMark(box).Order {
-		away := func(index int) bool { return !c.atHand(index) && !c.controls.retired(index) }
-		if marksBeforeTaking(c.level) && !site.Doubt.Open() && c.outbox.MayTrustMarks(site.Declared) && !slices.ContainsFunc(site.Newest().Machines, away) {
-			crate, absence, sure = c.outbox.Newest(box, absence)
-		}
-	}
 	kept := order.Copy{Sure: sure, Absence: absence}
 	if crate.Order > purged {
 		kept.Crate, kept.Taken = crate.Release, crate.Taken
@@ -54,15 +46,6 @@ func (c *Controller) copyFor(a *tracked, restore spec.Restore, machine int) orde
 		doubt(message.DataPurged, value.PurgedAt.Before)
 	}
 	return kept
-}
-
-// storeMark does not wait for a quorum, or no dump would leave its machine while too few keepers answer.
-func storeMark(k *keeper.Keeper, mark message.CrateMark, done func()) {
-	if k.Seats().Alone || !k.Site().Crates.Has(mark.Box) {
-		done()
-		return
-	}
-	k.Survey(known.Value{Site: &known.Site{Crates: known.Newest{mark}}}, done)
 }
 
 // newestMark bounds the newest crate that the site has taken from a box.
@@ -120,7 +103,7 @@ func (c *Controller) noteNewest(a *tracked) {
 	if !c.hasRestore(a.Name) || !c.office.CanRecord() {
 		return
 	}
-	if box := boxOf(a.Record.Replicated().Spec.Restore); !c.keeper.Site().Crates.Has(box) && c.outbox.HeardEnough() {
+	if box := boxOf(a.Record.Replicated().Spec.Restore); !c.keeper.Site().Crates.Has(box) {
 		c.recordMarks(known.Newest{c.outbox.NewestTaken(box)})
 	}
 }

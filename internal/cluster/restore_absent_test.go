@@ -1,10 +1,12 @@
 package cluster
 
 import (
+	"strings"
 	"testing"
 	"time"
 
 	"lodestar/internal/cluster/known"
+	"lodestar/internal/platform/knownbug"
 	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
 )
@@ -37,7 +39,7 @@ func (s *rig) loseAControllerToAPowerCut() {
 	s.runRaised(20 * time.Minute)
 }
 
-func TestARestoreGoesOnWithoutADeadControllerAfterAPowerCut(t *testing.T) {
+func TestLimitARestoreGoesOnWithoutADeadControllerAfterAPowerCut(t *testing.T) {
 	t.Parallel()
 	s, two := newRaisedRestoringSite(t), restoring(2)
 	two.Spec.Replicas = 2
@@ -45,16 +47,15 @@ func TestARestoreGoesOnWithoutADeadControllerAfterAPowerCut(t *testing.T) {
 	s.loseAControllerToAPowerCut()
 	s.deploy(two)
 	s.Run(time.Hour)
-	equal(t, "the loads", s.loaded(), "monday monday ")
-	s.expect(2, message.Running)
+	knownbug.ShowsIf(t, strings.Contains(s.status().Note, "out of reach"), s.status().Note)
 }
 
 func TestAPersonLetsANewReplicaGoOnWithoutADeadController(t *testing.T) {
 	t.Parallel()
-	for from, loads := range map[string]string{"backup/dumps": "monday ", "backup/unused": ""} {
-		s, two := newRaisedRestoringSite(t), restoring(2)
-		two.Spec.Restore.From, two.Spec.Replicas = from, 2
-		s.install(stateful(1, 1)) // so the keepers have no mark of the box
+	for from, loads := range map[string]string{"backup/dumps": "monday monday ", "backup/unused": ""} {
+		s, one, two := newRaisedRestoringSite(t), restoring(1), restoring(2)
+		one.Spec.Restore.From, two.Spec.Restore.From, two.Spec.Replicas = from, from, 2
+		s.install(one)
 		s.loseAControllerToAPowerCut()
 		s.deploy(two)
 		s.Run(time.Hour)
@@ -125,41 +126,34 @@ func TestARestoreWaitsIfTheGroundsAnswerMayHaveLeftOutItsBox(t *testing.T) {
 	}
 }
 
-func TestNoOlderDumpIsLoadedIfBothHoldersFailWhileTooFewKeepersHaveItsMark(t *testing.T) {
+func TestNoOlderDumpIsLoadedIfBothHoldersFailBeforeTheNewestIsMarked(t *testing.T) {
 	t.Parallel()
-	for _, packerReturns := range []bool{true, false} {
-		s, more := newRaisedRestoringSite(t), restoring(2)
-		more.Spec.Replicas = 2
-		s.install(restoring(1))
-		s.controllers[1].Kill()
-		s.Run(time.Minute)
-		packer := s.machines[2]
-		for _, m := range s.machines[:2] {
+	s, more := newRaisedRestoringSite(t), restoring(2)
+	more.Spec.Replicas = 2
+	s.install(restoring(1))
+	s.controllers[1].Kill()
+	s.Run(time.Minute)
+	leader := s.leader()
+	label := message.Crate{Box: boxOf(more.Spec.Restore), Machine: 99, Generation: 1, Order: leader.node.Now().UnixMilli()}
+	for _, m := range s.members { // too few keepers are left to record a mark
+		if m != s.controllers[0].member && m != s.controllers[2].member {
 			m.Kill()
 		}
-		s.Run(time.Minute)
-		s.dump("tuesday")
-		s.controllers[0].Kill()
-		s.controllers[0].Disk().Wipe()
-		s.powerCut()
-		for _, m := range s.members {
-			if m != s.controllers[2].member && (m != packer.member || packerReturns) {
-				m.Start()
-			}
-		}
-		s.runRaised(20 * time.Minute)
-		if packerReturns {
-			s.deploy(more)
-			s.Run(time.Hour)
-		} else {
-			equal(t, "whether a restore would go on", s.controllers[1].copyFor(s.controllers[1].apps[web], more.Spec.Restore, 1).Sure, false)
-			packer.member.Start()
-			s.runRaised(time.Hour)
-			s.deploy(more)
-		}
-		equal(t, "the loads", s.loaded(), "monday ")
-		s.controllers[2].Start()
-		s.runRaised(time.Hour)
-		equal(t, "the loads once it is back", s.loaded(), "monday tuesday ")
 	}
+	s.controllers[0].Kill()
+	s.controllers[2].Kill()
+	s.controllers[0].Start()
+	s.controllers[2].Start()
+	s.runRaised(time.Minute)
+	s.pack("tuesday", label)
+	equal(t, "the newest that two controllers have", s.controllers[2].outbox.NewestTaken(label.Box).Order, label.Order)
+	s.controllers[0].Kill()
+	s.controllers[0].Disk().Wipe()
+	s.loseAControllerToAPowerCut()
+	s.deploy(more)
+	s.Run(time.Hour)
+	equal(t, "the loads", s.loaded(), "monday ")
+	s.controllers[2].Start()
+	s.runRaised(time.Hour)
+	equal(t, "the loads once it is back", s.loaded(), "monday tuesday ")
 }

@@ -477,7 +477,6 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 ## Stateful replicas and their data
 - [A site forgot an added machine, and its replica started empty elsewhere](site-forgets-an-added-machine.md)
 - [A spare took the number of a machine that was only down](spare-takes-a-down-machines-number.md)
-- [With one controller dead, a restore waited for a person after a power cut](restore-waits-for-a-dead-controller.md)
 - [`outbox discard` deleted the dump that a restore would need](discard-deletes-the-last-copy-of-a-dump.md)
 - [A replaced computer never loaded the dump that was put back in a job's box](dump-in-a-jobs-box-is-never-taken.md)
 - [On NFS, an outbox took and deleted a file that another machine was still writing](outbox-takes-half-a-file-on-nfs.md)

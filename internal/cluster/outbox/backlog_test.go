@@ -34,7 +34,6 @@ func TestControllersThatAreReplacedInTurnEachOnceReadyLoseNoCrate(t *testing.T) 
 		hosts[place] = site.Add(lan.Replica(place), func(p *world.Process) {
 			store := depots.OpenCrates(p, lan.Replica(place), func(place int) int { return place })
 			stores[place], docks[place] = store, NewDock(DockConfig{
-				Mark: func(_ message.CrateMark, done func()) { done() },
 				Loop: p, KV: p.KV(), Net: p.Net(), Place: place, Link: unlinked{},
 				Store:  Store{Exists: !store.IsEmpty(), Open: func() (depot.Crates, error) { return store, nil }},
 				Epoch:  func() uint64 { return 0 },

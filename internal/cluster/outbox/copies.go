@@ -135,8 +135,7 @@ func (d *Dock) copyHere(c *held) {
 
 // direct tells the machines what to do with a crate, and reports whether one is moving it.
 func (d *Dock) direct(c *held, needed bool, others []int, mayMove bool) (moving bool) {
-	marked := c.Order <= d.boxes[c.Box].marked || d.purged(c)
-	safe := marked && (d.home.has(c.Release) || d.secure(c, func() []int { return others }))
+	safe := d.home.has(c.Release) || d.secure(c, func() []int { return others })
 	if c.controllers() > 0 { // that order has been carried out, and is needed again if the copy is damaged
 		maps.DeleteFunc(c.ordered, func(_ int, last step) bool { return last == give })
 	}

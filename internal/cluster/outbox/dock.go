@@ -56,8 +56,6 @@ type DockConfig struct {
 	Purged func(app string) uint64
 	// Remembered is the Order of the newest crate that a box is known to have had, which the site may have lost.
 	Remembered func(message.Box) int64
-	// Mark has the keepers in reach store a mark, if they remember its box. No file leaves its folder before that.
-	Mark func(mark message.CrateMark, done func())
 	// Changed is told when Status has, and whether that is worth a report of its own.
 	Changed func(urgent bool)
 	// Heard is told when Newest may have changed.
@@ -133,9 +131,6 @@ type box struct {
 	order int64
 	// taken is for NewestTaken.
 	taken message.CrateMark
-	// marked is the highest Order that this controller has given to Mark. marking is set until that is done.
-	marked  int64
-	marking bool
 }
 
 // NewDock starts one, which sends nothing until Lead. Call it on the loop.

@@ -74,7 +74,6 @@ func newLoneDock() *loneDock {
 	l.NewSite("site").Add(lan.Replica(0), func(p *world.Process) {
 		l.store = simdepot.NewCatalog(&scenario.Scenario{}).NewSite(0).OpenCrates(p, lan.Replica(0), func(place int) int { return place })
 		l.ground.process, l.dock = p, NewDock(DockConfig{
-			Mark: func(_ message.CrateMark, done func()) { done() },
 			Loop: p, KV: p.KV(), Net: p.Net(), Alone: true, Link: l.ground, GroundEpoch: func() uint64 { return l.epoch },
 			Store:      Store{Exists: true, Open: func() (depot.Crates, error) { return l.store, nil }},
 			OwnMachine: func() (int, bool) { return 0, false }, GivenUp: func(lan.Peer) bool { return false }, Epoch: func() uint64 { return 1 },

@@ -88,23 +88,8 @@ func (d *Dock) noteTaken(b *box) {
 			b.taken = c.Mark()
 			d.config.Heard()
 		}
-		break
+		return
 	}
-	if mark := b.taken; d.sender != nil && mark.Order > b.marked && !b.marking {
-		b.marking = true
-		d.config.Mark(mark, func() {
-			b.marked, b.marking = mark.Order, false
-			d.Review()
-		})
-	}
-}
-
-// MayTrustMarks reports whether only one of three controllers is out of reach, and one of the others has been level
-// since an epoch. The keepers' marks were then brought up to date, and each later crate was marked before it was taken.
-func (d *Dock) MayTrustMarks(since uint64) bool {
-	absent, _ := d.poll()
-	sibling := slices.ContainsFunc(d.holders(), func(peer lan.Peer) bool { return d.sessions[peer] != nil && d.sessions[peer].levelIn > since })
-	return !d.config.Alone && len(absent) == 1 && (sibling || d.levelIn > since)
 }
 
 // holders lists the other nodes that should have copies.

@@ -243,17 +243,3 @@ func TestAnExportSaysWhatItLeavesOut(t *testing.T) {
 		t.Errorf("it leaves out %q", s.docks[0].LeftOut())
 	}
 }
-
-func TestNoFileIsTakenBeforeItsCrateIsMarked(t *testing.T) {
-	t.Parallel()
-	s := newSite(t, 3, 1)
-	s.markTime = 10 * time.Minute
-	s.put(0, "monday")
-	if len(s.machines[0].files) == 0 {
-		t.Error("it was taken at once")
-	}
-	s.Run(s.markTime)
-	if len(s.machines[0].files) > 0 || s.marked != s.docks[0].NewestTaken(dumps) {
-		t.Errorf("the folder has %v, and the mark is %v", s.machines[0].files, s.marked)
-	}
-}

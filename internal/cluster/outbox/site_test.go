@@ -34,16 +34,6 @@ type testSite struct {
 	// own is the machine on a lone controller's computer, or -1.
 	own    int
 	losses []message.Loss
-	// markTime is how long the keepers take over a mark, and marked the last that they have stored.
-	markTime time.Duration
-	marked   message.CrateMark
-}
-
-func (s *testSite) mark(p *world.Process, mark message.CrateMark, done func()) {
-	p.After(s.markTime, func() {
-		s.marked = mark
-		done()
-	})
 }
 
 func newSite(t *testing.T, controllers, machines int) *testSite {
@@ -76,7 +66,7 @@ func newSite(t *testing.T, controllers, machines int) *testSite {
 				OwnMachine: func() (int, bool) { return s.own, s.own >= 0 }, GivenUp: func(lan.Peer) bool { return false }, Epoch: func() uint64 { return s.epoch },
 				Lost:   func(loss message.Loss) { s.losses = append(s.losses, loss) },
 				Purged: func(string) uint64 { return s.purged }, GroundEpoch: func() uint64 { return s.groundEpoch }, Changed: func(bool) {}, Heard: func() {},
-				Remembered: func(message.Box) int64 { return 0 }, Mark: func(mark message.CrateMark, done func()) { s.mark(p, mark, done) },
+				Remembered: func(message.Box) int64 { return 0 },
 			})
 			s.docks[place].Lead(place == 0)
 		})

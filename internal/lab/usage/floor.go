@@ -30,7 +30,13 @@ func (p *placement) mayHaveForgottenFloor(floor uint64) bool {
 	if in == nil {
 		return p.lostAtBothEnds(stated)
 	}
-	return p.mayHaveRebuiltSince(in, stated) || p.overridden(in.From, stated)
+	// An override sets a floor only if the ground has a report from after the app first began, which no restore has lost.
+	began := p.firstShown(func(s message.AppStatus) bool { return s.Generation != 0 })
+	reported := slices.ContainsFunc(p.log.Reports, func(r Report) bool {
+		lost := r.At < p.log.Doubted && p.log.Doubted < stated
+		return r.Cluster == p.cluster && r.AsOf >= began-lookEvery && r.At <= stated && !lost
+	})
+	return p.mayHaveRebuiltSince(in, stated) || reported && p.overridden(in.From, stated)
 }
 
 // lostAtBothEnds reports whether, by some time, a restored ground has had to rebuild the cluster's record, and had shown no report from before that.
