@@ -14,6 +14,8 @@
 | Let the agent say whether its stand-in is proven | Not built. The slot's `Settled.Good` says enough, also from an agent of 4.0. A proven stand-in of a displaced rollout is taken for unproven |
 | Judge a slot by its stand-in or its own instance, whichever is better | Tried. An unproven stand-in served, a young good instance was "proven", and together they counted |
 | `keepsTurn` in a revert too | It covers ten seconds, and no restart of an app with `replicas: all`. `unreplaced` counts every replica that a silent machine took with it, in each phase |
-| The agent alone decides how long a rollback's proof is | It knows only the release before its last good one. The permit now says so, and an agent that has restarted waits for the whole proof |
+| The agent alone decides how long a rollback's proof is | It knows only the release before its last good one. The permit now says when the whole proof is needed, and an agent that has restarted waits for it |
+| Have the permit say when a brief proof is enough | Landed, and turned round. A controller of 4.0 never says so, and an urgent rollback under it waited out `minHealthy` |
+| Wait for every machine that has just gone silent | Landed, and bounded. One that rebooted every 95 s held a revert up for ever. The search had only single reboots, and judged no delay |
 
 **Stops that do not ask:** a removal, a replica that clashes with its successor (stateful, or in Kubernetes), an instance that has failed, a release that a settled generation has replaced, and a drain that ends a revert which is blocked.

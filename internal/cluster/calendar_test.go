@@ -94,6 +94,26 @@ func TestAGenerationThatCouldDoNothingInTimeWaitsForTheCalendarAgain(t *testing.
 	}
 }
 
+func TestAnUpgradeInAProbationWaitsForTheCalendarAgainToo(t *testing.T) {
+	t.Parallel()
+	for _, next := range []message.Intent{stateful(3, 1), unhooked(stateful(3, 1))} {
+		s, tried := newSite(t, 1, 1), unhooked(stateful(2, 1))
+		tried.Spec.Rollout.Probation = spec.Duration(50 * time.Hour)
+		s.install(unhooked(stateful(1, 1)))
+		s.install(tried)
+		s.machines[0].powerOff()
+		s.Run(time.Minute)
+		next.Calendar = s.frozen(3*time.Hour, 20*time.Hour)
+		s.deploy(next)
+		s.Run(4 * time.Hour)
+		s.machines[0].Host.Start()
+		s.Run(time.Hour)
+		s.expectRunning("2")
+		s.Run(16 * time.Hour)
+		s.expect(3, message.Running)
+	}
+}
+
 func TestFilesThatWaitedForAHoldRestartNoUserInAFreeze(t *testing.T) {
 	t.Parallel()
 	s, next := withModel(t, intent(1, "a")), filesOf(model, 2, "m2")
@@ -108,6 +128,22 @@ func TestFilesThatWaitedForAHoldRestartNoUserInAFreeze(t *testing.T) {
 	contains(t, s.statusOf(model).Note, "waits for the end of the freeze")
 	s.Run(17 * time.Hour)
 	equal(t, "the models after it", modelsOf(s.instances(web)), "m2 m2 m2")
+}
+
+func TestFilesReachNoUserWhoseMachineReturnsInAFreeze(t *testing.T) {
+	t.Parallel()
+	s, next := withModel(t, stateful(1, 1)), filesOf(model, 2, "m2")
+	home := s.host(0)
+	home.powerOff()
+	s.Run(time.Minute)
+	next.Calendar = s.frozen(3*time.Hour, 20*time.Hour)
+	s.deploy(next)
+	s.Run(4 * time.Hour)
+	home.Host.Start()
+	s.Run(time.Hour)
+	equal(t, "the model in the freeze", modelsOf(s.instances(web)), "m1")
+	s.Run(17 * time.Hour)
+	equal(t, "the model after it", modelsOf(s.instances(web)), "m2")
 }
 
 func TestAFreezeDoesNotCutAGroupOfSlowAppsInTwo(t *testing.T) {

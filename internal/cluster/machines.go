@@ -57,7 +57,8 @@ func (h *agents) Down(peer lan.Peer) {
 	if c := (*Controller)(h); h.knows(peer) {
 		m := &c.machines[peer.Index]
 		c.noteDeparture(peer.Index)
-		m.Up, m.Present, m.Since, c.sessions[peer.Index].answer = false, false, c.loop.Elapsed(), nil
+		m.GoDown(c.loop.Elapsed())
+		c.sessions[peer.Index].answer = nil
 		c.machinesChanged()
 	}
 }

@@ -103,7 +103,7 @@ func (c *Controller) permit(a *tracked, s *place.Slot, ask uint64, answered *uin
 			permit := order.Permit{App: a.Name, Ask: ask, Generation: may.Generation, Purge: may.Purge, Kept: true, Rollback: value.Begun.Rollback}
 			permit.Reverts = value.Failed() && version.ID == app.IDOf(may.Good)
 			permit.UndoesSince = undoesSince(value, version)
-			permit.Hurried = s.HasStandIn() && a.GoesBack(c.present(a))
+			permit.Patient = (permit.Rollback || permit.Reverts) && version.Spec.Rollout.MaxSurge != 0 && !a.GoesBack(c.present(a))
 			c.grant(a, s, permit, version, value)
 		}
 	})

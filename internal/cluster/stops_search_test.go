@@ -130,6 +130,7 @@ type stopTrial struct {
 	drained    map[int]bool
 	// left is when each machine was last switched off, and enlisted when it was last put back in service.
 	left, enlisted map[int]time.Duration
+	departures     map[int]int
 	harm           string
 }
 
@@ -138,7 +139,7 @@ func playStopTrial(t *testing.T, acts []string) string {
 	machines, _ := strconv.Atoi(acts[0])
 	h := &stopTrial{
 		rig: newSite(t, 1, machines), brittle: map[uint64]bool{}, halves: map[string]int{}, doomed: map[*program]bool{},
-		ending: map[*program]bool{}, successors: map[*program]bool{}, last: map[int]string{},
+		ending: map[*program]bool{}, successors: map[*program]bool{}, last: map[int]string{}, departures: map[int]int{},
 		drained: map[int]bool{}, left: map[int]time.Duration{}, enlisted: map[int]time.Duration{},
 	}
 	h.observer = h
@@ -185,12 +186,14 @@ func (h *stopTrial) act(verb string, words []string) {
 	case "agent":
 		if m := h.machines[number(0)]; m.Process() != nil {
 			m.firstCheck = time.Second
+			h.departures[m.index]++
 			m.Kill()
 			h.After(time.Second, m.Host.Start)
 		}
 	case "reboot":
 		if m := h.machines[number(0)]; m.Process() != nil {
 			h.left[m.index] = h.Now()
+			h.departures[m.index]++
 			m.powerOff()
 			h.After(40*time.Second, m.Host.Start)
 		}
@@ -244,6 +247,7 @@ func (h *stopTrial) wanted() int {
 		// A rollback waits for no reboot.
 		givenUp := h.sent[len(h.sent)-1].Rollback && h.left[machine] != 0 && h.Now()-h.left[machine] < time.Minute
 		justEnlisted := h.enlisted[machine] != 0 && h.Now()-h.enlisted[machine] < place.Hiccup
+		givenUp = givenUp || h.departures[machine] > 2 // nothing waits for one that keeps going down
 		inService += oneIf(!h.drained[machine] && !givenUp && !justEnlisted)
 	}
 	fewest := slices.MinFunc(h.sent, func(x, y message.Intent) int { return int(x.Spec.Replicas - y.Spec.Replicas) })

@@ -108,7 +108,8 @@ func (c *Controller) bind(r *app.Record) bool {
 			// An app whose own files are lost is down, and waits for nothing.
 			present := user.Spec.Used[name]
 			mayWait := files == c.apps[name].Record.Version && !present.IsZero() && !c.holdings.absent(present)
-			return c.checkSignedFor(user, name, files) == nil && (!mayWait || lateFiles(c, c.apps[name], r) == "")
+			waits := mayWait && (lateFiles(c, c.apps[name], r) != "" || !r.Phase.InProgress() && turn.MayBeLateFor(c.apps[name].Record, c.view(c.apps[r.App]), calendarOf(c)))
+			return c.checkSignedFor(user, name, files) == nil && !waits
 		},
 		Has: c.config.Depot.Has, Lost: c.holdings.absent, OnHold: c.controls.holds(r.App),
 	})

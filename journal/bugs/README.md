@@ -448,6 +448,7 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A reverted app stays down on a site that is reinstalled from 3.0](a-reverted-app-stays-down-on-a-reinstalled-site.md)
 
 ## Placement, drains and retirements
+- [Going back waited for a long proof, or for a machine that kept rebooting](going-back-is-held-up.md)
 - [A deploy, a surge, a drain or a revert stopped the instances that served](last-good-instance-is-stopped.md)
 - [After a loss of disks, the only instance was stopped before its replacement had arrived](last-instance-stops-below-a-floor.md)
 - [A drain answered "done" while an instance stayed](drain-names-nothing-that-stays.md)

@@ -8,7 +8,7 @@
 
 **Fix.** A group begins before a freeze only if each service can also take its whole `rollout.deadline` once. After one member has begun, the others begin until the freeze or the window's end itself.
 
-**What it costs.** A group of three with the default deadline needs 15 minutes more before a freeze. The ground's forecast does not count those.
+**What it costs.** A group of three with the default deadline needs 15 minutes more before a freeze. At first the ground's forecast did not count those, as a tester showed (`group-runs-when-forecast-before-a-freeze`). Both now use `Work.Slack`.
 
 **What is left.** A power cut, a hold, or several replicas that are each that slow can still leave a member for the freeze, and a slow start can leave one for the next window. To let the rest of a group pass would end that, and break the promise that no generation begins in a freeze. That was not done. The deadlines are not counted against a window, since one that is long enough today could then never open.
 

@@ -13,3 +13,5 @@
 **Test.** `TestAGenerationThatCouldDoNothingInTimeWaitsForTheCalendarAgain`.
 
 **Files did the same** (`held-files-restart-no-user-in-a-freeze`). Their generation counted as begun while the crew held their user, who was then restarted in the freeze. A settled service now asks the calendar, with its own window, before it is bound to them. Test: `TestFilesThatWaitedForAHoldRestartNoUserInAFreeze`.
+
+**A tester of that fix found two more.** An upgrade of a release on probation never counted as untouched, and Files were bound at once to a user whose machine was off. Tests: `TestAnUpgradeInAProbationWaitsForTheCalendarAgainToo`, `TestFilesReachNoUserWhoseMachineReturnsInAFreeze`. A rollback that had begun still goes on in the freeze (`late-rollback-keeps-out-of-a-freeze`), since to wait would keep the bad release for all of it. So does a removal.

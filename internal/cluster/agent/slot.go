@@ -479,7 +479,7 @@ func (s *slot) permit(controller int, permit order.Permit) {
 		s.launch = nil
 	case v == granted:
 		s.granted, s.rollback, s.reverts, s.OrderedBy = permit.Env, permit.Rollback, permit.Reverts, max(permit.Generation, s.OrderedBy)
-		s.former, s.trial.hurried, s.undoesSince = permit.Earlier, permit.Hurried, permit.UndoesSince
+		s.former, s.trial.hurried, s.undoesSince = permit.Earlier, (permit.Rollback || permit.Reverts) && !permit.Patient, permit.UndoesSince
 		s.startInstance(max(permit.Generation, s.Generation))
 	case v == expired:
 		s.launch = nil

@@ -24,7 +24,7 @@ const (
 // trial is the record of a slot's version on this machine.
 type trial struct {
 	deadline, proof loop.Timer
-	// relief ends the stand-in before the proof, if the permit was hurried.
+	// relief ends the stand-in before the proof, if the permit goes back to a version that has served.
 	relief  loop.Timer
 	hurried bool
 	overdue bool

@@ -58,10 +58,15 @@ func (s *Site) replicasOf(version *order.Version) int {
 	return int(version.Spec.Replicas)
 }
 
+// mostDepartures is how often in a row a machine is waited for. One that keeps rebooting would hold the others up for ever.
+const mostDepartures = 2
+
 // expected counts the machines that may be rebooting, and could then take a version.
 func (d *draft) expected(version *order.Version, counts func(machine int) bool) (machines int) {
 	for machine := range d.Machines {
-		machines += oneIf(d.mayBeRebooting(machine) && counts(machine) && (!d.Machines[machine].Told || d.Eligible(version, machine)))
+		if m := &d.Machines[machine]; m.Departures <= mostDepartures && d.mayBeRebooting(machine) {
+			machines += oneIf(counts(machine) && (!m.Told || d.Eligible(version, machine)))
+		}
 	}
 	return machines
 }

@@ -28,7 +28,8 @@ func (d *draft) placeOthers() {
 	}
 	slices.SortStableFunc(others, d.seniority)
 	// A rollout takes nothing away before all its replicas are proven, so that a revert has little to start.
-	decided := d.pace == free && (d.Record.Phase != app.Rolling || d.seatsProven())
+	unproven := func(s *Slot) bool { return !d.passes(s) }
+	decided := d.pace == free && (d.Record.Phase != app.Rolling || !slices.ContainsFunc(d.seats, unproven))
 	d.left = d.leftVersions()
 	for _, s := range others {
 		seated := d.placed[s.Machine] != 0

@@ -52,6 +52,8 @@ type Machine struct {
 	Up, Present, Heard bool
 	// Since is when it last went down, or 0 if it never did.
 	Since time.Duration
+	// Departures counts the times that it has gone down, each within an hour of the last.
+	Departures int
 	// Rejoined is when it last came back after more than Clock.Grace, or 0.
 	Rejoined time.Duration
 	Slots    []*Slot
@@ -73,6 +75,14 @@ type Machine struct {
 	Upgraded bool
 	// Copied is set while its agent runs on data that was last used elsewhere.
 	Copied bool
+}
+
+// GoDown notes the end of a machine's session.
+func (m *Machine) GoDown(now time.Duration) {
+	if now-m.Since > time.Hour {
+		m.Departures = 0
+	}
+	m.Up, m.Present, m.Since, m.Departures = false, false, now, m.Departures+1
 }
 
 // Retired reports whether a machine has been given up, with its data.
@@ -129,8 +139,10 @@ func (a *App) Forget(machine int) {
 	a.inOrder = slices.DeleteFunc(a.inOrder, func(s *Slot) bool { return s.Machine == machine })
 }
 
-// IsPlaced reports whether any machine had an instance when it was last heard.
-func (a *App) IsPlaced() bool { return slices.ContainsFunc(a.inOrder, (*Slot).occupied) }
+// IsPlaced reports whether any machine had a version when it was last heard.
+func (a *App) IsPlaced(version *order.Version) bool {
+	return slices.ContainsFunc(a.inOrder, func(s *Slot) bool { return s.Version == version.ID })
+}
 
 // ForgetAll drops every slot.
 func (a *App) ForgetAll() { a.Slots, a.inOrder = nil, nil }

@@ -337,7 +337,10 @@ func (a *App) GoesBack(present []*Slot) bool {
 		return false
 	}
 	if r.Phase.TurnedBack() {
-		return slices.ContainsFunc(present, func(s *Slot) bool { return s.occupied() && !a.isOf(s, target) })
+		return slices.ContainsFunc(present, func(s *Slot) bool {
+			failedStandsIn := s.HasStandIn() && (r.Phase == app.Reverting || s.Outgoing.Version == app.IDOf(r.Version))
+			return failedStandsIn || s.occupied() && !a.isOf(s, target)
+		})
 	}
 	return r.Phase == app.Rolling && r.Rollback && r.HasServed(target)
 }

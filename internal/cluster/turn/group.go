@@ -2,7 +2,6 @@ package turn
 
 import (
 	"slices"
-	"time"
 
 	"lodestar/internal/cluster/app"
 	"lodestar/internal/protocol/message"
@@ -17,7 +16,7 @@ func (v *View) untimelyInGroup(intent message.Intent) (reason message.Reason, wa
 		return reason, waits
 	}
 	work, hasBegun := r.WorkOf(intent, v.Place.Size), false
-	longest := work.Length + deadlineOf(intent)
+	whole := message.Work{Length: work.Length, Slack: message.SlackOf(intent.Spec)}
 	for name, member := range intent.Ties.Group {
 		other := v.Place.Apps[name]
 		if other == nil || name == r.App {
@@ -27,21 +26,15 @@ func (v *View) untimelyInGroup(intent message.Intent) (reason message.Reason, wa
 		hasBegun = hasBegun || other.Record.HasBegun(member) && own != 0 && !r.HasBegun(own)
 		at := slices.IndexFunc(other.Record.Waiting, func(w message.Intent) bool { return app.StandsFor(w, member) })
 		if at >= 0 && !other.Record.HasBegun(member) {
-			longest += other.Record.TimeFor(member, v.Place.Size) + deadlineOf(other.Record.Waiting[at])
+			whole.Length += other.Record.TimeFor(member, v.Place.Size)
+			whole.Slack += message.SlackOf(other.Record.Waiting[at].Spec)
 		}
 	}
 	switch {
 	case waits && hasBegun && !intent.Spec.IsFiles():
 		return v.Awaits(v.Calendar, message.Work{Window: work.Window})
 	case !waits && !hasBegun:
-		return v.Awaits(v.Calendar, message.Work{Length: longest})
+		return v.Awaits(v.Calendar, whole)
 	}
 	return reason, waits
-}
-
-func deadlineOf(intent message.Intent) time.Duration {
-	if !intent.Spec.IsService() {
-		return 0
-	}
-	return time.Duration(intent.Spec.Rollout.Deadline)
 }

@@ -28,12 +28,24 @@ func (c *Clock) Late(v *place.View, calendar message.Calendar) (reason message.R
 
 // LateFor is Late for the current generation of some Files, and a settled service that has yet to be restarted on them.
 func (c *Clock) LateFor(files *place.View, user *app.Record, calendar message.Calendar) (reason message.Reason, waits bool) {
-	r, running := files.Record, user.Target()
-	isSettledService := !user.Phase.InProgress() && running != nil && running.Spec.IsService()
-	if r.Phase != app.Rolling || r.Timed != r.Generation || !isSettledService || user.Has(r) {
+	if !awaitsFiles(user, files.Record) {
 		return 0, false
 	}
-	return c.awaitsAgain(files, calendar, running.Spec.WithoutCommands())
+	return c.awaitsAgain(files, calendar, user.Target().Spec.WithoutCommands())
+}
+
+// MayBeLateFor reports whether such a service has no machine now, and a calendar that may be shut when one returns.
+func MayBeLateFor(files *app.Record, user *place.View, calendar message.Calendar) bool {
+	if !awaitsFiles(user.Record, files) {
+		return false
+	}
+	running := user.Record.Target()
+	return (len(calendar.Freezes) > 0 || running.Spec.Rollout.Window.Cron != "") && !user.Placeable(running)
+}
+
+func awaitsFiles(user, files *app.Record) bool {
+	isSettledService := !user.Phase.InProgress() && user.Target() != nil && user.Target().Spec.IsService()
+	return files.Phase == app.Rolling && files.Timed == files.Generation && isSettledService && !user.Has(files)
 }
 
 // awaitsAgain is Awaits for the rollout of a spec, on behalf of a generation that has begun.
@@ -53,11 +65,9 @@ func (c *Clock) awaitsAgain(v *place.View, calendar message.Calendar, rolled spe
 	return c.Awaits(calendar, work)
 }
 
+// isUntouched reports whether the current generation has claimed no hook, and given no machine its version.
 func isUntouched(v *place.View) bool {
 	r := v.Record
-	if r.Good != nil || r.Hook != nil {
-		return r.NothingTried()
-	}
-	hasNoHook := len(r.Version.Spec.Hooks.BeforeRollout) == 0
-	return r.Phase == app.Hooking || hasNoHook && !r.Passed && !v.IsPlaced()
+	isUnplaced := len(r.Version.Spec.Hooks.BeforeRollout) == 0 && !r.Passed && !v.IsPlaced(r.Version)
+	return r.NothingTried() || r.Hook == nil && (r.Phase == app.Hooking || isUnplaced)
 }

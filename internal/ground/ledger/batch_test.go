@@ -3,6 +3,7 @@ package ledger_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"lodestar/api"
 	"lodestar/internal/ground/ledger"
@@ -25,6 +26,19 @@ func change(d *lt.Fixture, members ...ledger.Submit) ledger.Result {
 }
 
 var onA, onBoth = []string{"a"}, []string{"a", "b"}
+
+func TestTheFirstOfAGroupAllowsEachMemberItsDeadlineBeforeAFreeze(t *testing.T) {
+	t.Parallel()
+	d := lt.New()
+	saved(t, change(d, member("db", 1, onA), member(lt.App, 1, onA, "db")), 1)
+	app := spec.DefaultApp()
+	app.Rollout.Window.Cron = "0 2 * * *"
+	for name, members := range map[string]time.Duration{"db": 2, lt.App: 0} {
+		pair := d.Pair("a", name)
+		work, _ := d.WorkOf(pair, pair.Newest(), app)
+		equal(t, "the slack of "+name, work.Slack, members*time.Duration(app.Rollout.Deadline))
+	}
+}
 
 func TestAChangeIsSavedWholeOrNotAtAll(t *testing.T) {
 	t.Parallel()

@@ -242,11 +242,18 @@ func windowOf(l *Ledger, pair *Pair, step Step, app spec.App) spec.Window {
 func workOf(l *Ledger, pair *Pair, step Step, app spec.App, keepsWindow bool) message.Work {
 	cluster, _ := l.fleet.Cluster(pair.Cluster)
 	work := message.WorkOf(app, cluster.Machines, keepsWindow)
+	beginsGroup, slack := keepsWindow && len(step.Ties.Group) > 0, message.SlackOf(app)
 	for name := range step.Ties.Group {
 		// One that the step awaits is over by the time that it could begin.
 		if other := l.Pair(pair.Cluster, name); other != nil && step.Ties.Awaits[name] == 0 && !other.Begun(other.Newest()) {
-			work.Length += l.OriginOf(pair.Cluster, name, other.Newest()).SpecOn(pair.Cluster).RolloutTime(cluster.Machines)
+			member := l.OriginOf(pair.Cluster, name, other.Newest()).SpecOn(pair.Cluster)
+			work.Length, slack = work.Length+member.RolloutTime(cluster.Machines), slack+message.SlackOf(member)
+		} else {
+			beginsGroup = false
 		}
+	}
+	if beginsGroup {
+		work.Slack = slack
 	}
 	return work
 }

@@ -59,6 +59,16 @@ func (c Calendar) Since(now int64) Calendar {
 type Work struct {
 	Length time.Duration
 	Window spec.Window
+	// Slack is how much longer it may take. That too must end before a freeze.
+	Slack time.Duration
+}
+
+// SlackOf is what a member of a group adds to the group's Work.Slack.
+func SlackOf(app spec.App) time.Duration {
+	if !app.IsService() {
+		return 0
+	}
+	return time.Duration(app.Rollout.Deadline)
 }
 
 // WorkOf is that of rolling a spec out on so many machines. Going back, or removing, waits for no window.
@@ -82,7 +92,7 @@ func (c Calendar) Admits(from time.Time, work Work, margin time.Duration) (begin
 	for {
 		from = work.Window.Admits(from, work.Length)
 		at := slices.IndexFunc(c.Freezes, func(f Freeze) bool {
-			return from.Add(work.Length+margin).Unix() >= f.From && from.Add(-margin).Unix() < f.Until
+			return from.Add(work.Length+work.Slack+margin).Unix() >= f.From && from.Add(-margin).Unix() < f.Until
 		})
 		if at < 0 {
 			return from, last
