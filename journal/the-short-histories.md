@@ -22,6 +22,6 @@ The model was changed where it was silent or wrong. A deploy falls back past an 
 
 ## What is left
 
-- The search has no jobs, Files, waves or crew, and nothing arrives in mid-rollout. `way_back_test.go` draws jobs, waves and the crew.
+- The search has no failure that is left in place before its end, and no jobs, Files, waves or crew, and nothing arrives in mid-rollout. `way_back_test.go` draws jobs, waves and the crew.
 - It runs both ends as this program. Steps that 4.0 stored have ledger tests only.
 - The histories that still go wrong are listed in `search_known_test.go`, and in the README.

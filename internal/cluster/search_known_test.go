@@ -59,6 +59,7 @@ func TestHistoriesThatOnceWentBackWrongly(t *testing.T) {
 		"pairs: both-api-broken both deliver undo", "pairs: both-cache-broken both contact undo", "pairs: both-cache-broken contact both deliver undo",
 		"pairs: both-cache-probation contact fail both undo", "pairs: both-cache-probation deliver both-cache-probation deliver undo",
 		"deep: probation contact staged deploy deliver rollback", "deep: probation contact deploy deliver cancel",
+		"wide: deploy deploy deliver rollback broken", "wide: probation contact deploy deliver rollback deliver fail",
 		"slow: probation deliver deploy deploy rollback-hotfix words", "hooks: probation", "hooks: staged deploy deliver rollback",
 	} {
 		if err := judgeHistory(t, history); err != nil {

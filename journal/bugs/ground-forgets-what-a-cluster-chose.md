@@ -6,7 +6,7 @@
 
 **Cause.** Such a step named no release, for good. Each reader of specs passed over it, and stopped at the undone deploy.
 
-**Fix.** The step has the ground's target at once. The outcome names what the cluster ran, and `choice.note` makes the step a named one. Where no report names it, as with 4.0 at either end, `keepInForce` counts every release that may run. It also waits for a group to pass before it goes by a lower `keep`.
+**Fix.** The step has the ground's target at once. The outcome names what the cluster ran, and `choice.note` makes the step a named one. Where no report names it, as with 4.0 at either end, `keepInForce` counts every release that may run. It also waits for a group to pass before it goes by a lower `keep`. The search then found that two of the other fixes had opened new ways past an undone release: the failure of a deploy that superseded a rollback, and of a return on probation. Those count too.
 
 **Cost.** A few bytes in the outcome of each return. All but the `keep` and `--release running` need the ground at level 5, and 4.1 on the cluster.
 

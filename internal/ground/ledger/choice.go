@@ -216,22 +216,24 @@ func (c choice) lastGood() (way wayBack, named bool, refusal *api.Error) {
 	return way, named, refusal
 }
 
-// steps yields the pair's, newest first, and whether the cluster may have chosen to go back past each. It may have
+// steps yields the pair's, newest first, and whether the cluster may have gone back past each by itself. It may have
 // run something else in place of a return that no report has named, so that is true of those too.
 func (c choice) steps() iter.Seq2[Step, bool] {
 	return func(yield func(Step, bool) bool) {
-		var unnamed []Step
+		var retreats []Step
 		var undone []uint64
 		for step := range c.ledger.past(c.pair) {
 			chosen := step.LastGood && !step.ChangesSettings()
-			if !yield(step, chosen || slices.Contains(undone, step.Generation) || slices.ContainsFunc(unnamed, step.takenBackBy)) {
+			if !yield(step, chosen || slices.Contains(undone, step.Generation) || slices.ContainsFunc(retreats, step.takenBackBy)) {
 				return
 			}
 			if chosen && step.Hotfix != nil {
 				undone = append(undone, step.Hotfix.Undone...)
-			} else if chosen {
-				unnamed = append(unnamed, step)
+			} else if chosen || step.retreats() && step.Tentative && !step.stoppedInHook() {
+				step.Outcome = message.Outcome{} // on probation, it fails to the release before its own
+				retreats = append(retreats, step)
 			}
+			undone = append(undone, step.Overtakes.Undone...)
 		}
 	}
 }
