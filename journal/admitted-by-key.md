@@ -8,7 +8,7 @@ A node that wants keys asks for them, in the way that a joined node always has: 
 
 | Site | Asks for keys | Until |
 |---|---|---|
-| A cluster | Once its derived key has ended | For good. Agents that `init` wrote keep their certificates |
+| A cluster | Once its derived key has ended. `init`'s agents, once a member is revoked by name | For good. Agents that `init` wrote keep their certificates |
 | The ground | Once a replica's certificate is revoked | Its `lanKeyVersion` is raised |
 
 A member with no good key asks for none, and at the ground takes even a revoked certificate. After a restore on three new computers all are pending, and only their group can take the approval.
@@ -25,6 +25,8 @@ A member with no good key asks for none, and at the ground takes even a revoked 
 The drawn histories also found that a ground which asked still took the certificates that were not revoked, so a copy could leave its key out. It now takes none.
 
 ## What remains
+A tester installed all three controllers again after a routine rotation. `init`'s agents refused them, so they had no keepers, formed no group, and could not tell the ground that they were pending. Those agents now go by certificates until a member is revoked by name. A copy at a controller's address can so give them orders, as under 4.0. After such a revocation the same reinstallation still waits, with no word, and needs a ticket. Letting a controller with no group send hellos would mend both, and was not built.
+
 A controller that is wiped back to a package before 4.0 can show only its certificate, and the first version kept it out for good: `TestAFleetFromBeforeTicketsComesToThemOverItsLinks` hung. A node whose own package is that old now takes certificates too. It still asks for keys, so an image is refused there, and only a thief who leaves its key out is not.
 
 After a replica has been revoked, one old computer and two new ones refuse each other, until `lanKeyVersion` is raised. Nothing but the root can tell those from two stolen copies.

@@ -86,10 +86,11 @@ func (k *knowledge) latestGood() (keys.Secret, bool) {
 }
 
 // waits is true of a member with no good key. It goes by certificates, since a site that has been installed
-// again has only such members, and must form its group before anyone can approve them.
+// again has only such members, and must form its group before anyone can approve them. That takes
+// its keepers too, so init's agents do the same, until a member is revoked by name and may be in a thief's hands.
 func (g *Guard) waits(known *knowledge) bool {
 	_, good := known.good()
-	return !good && (len(known.own.Keys) > 0 || g.config.Ground)
+	return !good && (len(known.own.Keys) > 0 || g.config.Ground || !known.roll().HasLostAMember())
 }
 
 func (g *Guard) asksForKeys(known *knowledge) bool {

@@ -157,7 +157,7 @@ func TestAnEarlierProgramMeetsANodeThatAlsoHasAGrantedKey(t *testing.T) {
 }
 
 func TestOnlyANodeWithAnOldPackageTakesABareCertificateAfterARevocation(t *testing.T) {
-	agent := written(lan.Machine(0), 0).knowing(stated(signing.KeyChange{Revoke: []signing.Key{origin.Key}}))
+	agent := written(lan.Machine(0), 0).knowing(stated(signing.KeyChange{Members: []signing.Key{{1}}}))
 	wiped := must(root.Issuer(spec.Site{Node: site}).Issue(lan.Replica(0)).MutualTLS())
 	for _, old := range []bool{false, true} {
 		g := guard.New(agent.config, agent.own)

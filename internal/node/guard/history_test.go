@@ -258,6 +258,8 @@ func (h *history) check(before []computer) {
 			continue
 		case !want && face.place == "machine/1" && !h.roll().Outgrown(face.place) && !c.revoked: // no good member has that place
 			continue
+		case !want && face.issued != nil && len(judge.own.Keys) == 0 && len(c.own.Keys) > 0 && !h.roll().HasLostAMember():
+			want = true // init's agents still go by certificates
 		case !want && face.issued != nil && h.random.IntN(2) == 0:
 			face.own = keys.Own{}
 		}
@@ -342,5 +344,18 @@ func TestAnAgentIsRevokedAgainUnderANewIssuer(t *testing.T) {
 	h.confer()
 	if !signed || shake(t, h.computers[0].tls(), stolen.tls()) == nil {
 		t.Errorf("it is still admitted; its revocation was signed: %v", signed)
+	}
+}
+
+func TestInitsAgentsKeepForNewControllersAfterARotation(t *testing.T) {
+	h := newHistory(t, 1)
+	agent := h.computers[lan.Replicas]
+	h.sign(h.roll().Rotate(), nil)
+	h.confer()
+	h.sign(h.roll().RevokeSuperseded())
+	h.install(lan.Replica(0))
+	h.confer()
+	if err := shake(t, h.computers[len(h.computers)-1].tls(), agent.tls()); err != nil {
+		t.Errorf("a controller that waits for approval has no keeper: %v", err)
 	}
 }
