@@ -16,7 +16,7 @@ import (
 // witnessesWithin is the wall time in which sites that are in contact will have answered.
 const witnessesWithin = 15 * time.Second
 
-const resumeText = "to go on sooner, repeat with authority.key any revocation that came after the backup, and run `lodestar keys resume`"
+const resumeText = "to go on sooner, repeat with authority.key any revocation that came after the backup, and run `lodestar keys resume`; then repeat this under a new request id"
 
 // checkKeys refuses what relies on a key that may have been revoked.
 func (g *Ground) checkKeys() *api.Error {
