@@ -11,3 +11,5 @@
 **Test.** `TestARequestThatOneReplicaRefusesIsSavedByNoOther`, `TestAFollowerSavesADeployThatNoEntryHolds`, `TestEqualSpecsAreSentAndStoredOnceWhereEveryReplicaReadsThat`.
 
 **The simulated operator.** Four of the first 500 seeds, and the saved 3019261, then failed: after `keys resume`, their operator repeated a refused deploy under the same id, and got its first answer. No safe rule tells such a repeat from a late copy of the first attempt. The operator now takes a new id there, as it did after a refusal for quota. The checker is unchanged, and the deploy must still be saved.
+
+A second reader found that slightly less strict: no seed now shows that such a repeat is refused again, which that tester then showed on real processes. The refusal now says to use a new id, and so does the manual.
