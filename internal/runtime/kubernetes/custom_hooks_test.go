@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"lodestar/internal/runtime/kube"
+	"lodestar/internal/runtime/kubernetes/plan"
 )
 
 // operated is a cluster in memory, in which the test is the operator of the hook named "it".
@@ -24,7 +26,11 @@ func customHook(events, annotations, spec string) string {
 // runs checks for longer than any wait that ends by itself, and calls the operator between the checks.
 func (o operated) runs(s step, operate ...func()) error {
 	s.name = fmt.Sprint(s.generation, s.reverts)
-	c := o.converger(s.desired())
+	return o.pursues(s.desired(), operate...)
+}
+
+func (o operated) pursues(desired plan.Desired, operate ...func()) error {
+	c := o.converger(desired)
 	var verdict error
 	for range 45 {
 		verdict = c.check(o.t.Context()).Verdict
@@ -121,9 +127,9 @@ func TestNoWayOfDeletingAHookLosesItsWork(t *testing.T) {
 }
 
 func TestARemovalWaitsForItsLastBackupAndLeavesIt(t *testing.T) {
-	for _, purge := range []bool{false, true} {
+	for i, purge := range []bool{false, true, false, true} {
 		o, removal := operated{newFake(), t}, step{generation: 2, purge: purge}
-		o.deploys(1, configMap("app"), customHook("pre-delete", "", "one"))
+		o.deploys(1, configMap("app"), customHook(strings.Repeat("post-install,", i/2)+"pre-delete", "", "one"))
 		app := o.objects[kube.Ref{APIVersion: "v1", Kind: "ConfigMap", Namespace: "default", Name: "app"}]
 		for _, phase := range []string{"Running", "Failed", "Completed"} {
 			err := o.runs(removal, func() {
@@ -245,6 +251,53 @@ func TestNoJobStartsBesideAHookThatAnInstallMakesToo(t *testing.T) {
 		o.gives(o.objects[theHook], "v1", "Pod", "work", kube.Object{"restartPolicy": "Never"})
 	})
 	if err == nil || o.ran != nil {
+		t.Errorf("got %v, after %v ran", err, o.ran)
+	}
+}
+
+func TestARollbackRunsItsHooksPastACustomOneThatItMayNotDelete(t *testing.T) {
+	for name, c := range map[string]struct {
+		events string
+		path   []string
+		value  string
+	}{
+		"an earlier release's":      {"pre-install,pre-upgrade,pre-rollback", []string{"metadata", "annotations", "lodestar/disposable"}, ""},
+		"a slow one":                {"pre-upgrade", []string{"status", "phase"}, "InProgress"},
+		"a slow one of its own too": {"pre-upgrade,pre-rollback", []string{"status", "phase"}, "InProgress"},
+	} {
+		chart := func(version string) []string {
+			return []string{settings("v: " + version), customHook(c.events, "", version), hook("down", "pre-rollback", "helm.sh/hook-weight: '5'")}
+		}
+		o := operated{newFake(), t}
+		o.deploys(1, chart("one")...)
+		o.deploys(2, chart("two")...)
+		o.set(theHook, c.value, c.path...)
+		it := o.objects[theHook]
+		back := step{name: "back", generation: 3, manifests: chart("one")}.desired()
+		back.Deadline = time.Minute
+		if err := o.pursues(back); err != nil || len(o.ran) != 1 || !o.has(it) {
+			t.Errorf("%s: got %v after %v ran, and the hook is there: %v", name, err, o.ran, o.has(it))
+		}
+	}
+}
+
+func TestAHotfixUpdatesAnEarlierReleasesHookInPlace(t *testing.T) {
+	o, it := operated{newFake(), t}, customHook("pre-install,pre-upgrade", "", "one")
+	o.deploys(1, settings("v: one"), it)
+	o.set(theHook, "", "metadata", "annotations", "lodestar/disposable")
+	database, fix := o.objects[theHook], step{name: "fix", generation: 2, manifests: []string{settings("v: two"), it}}.desired()
+	fix.Hotfix = true
+	if err := o.rest(t, o.converger(fix)); err != nil || !o.has(database) {
+		t.Errorf("got %v, and the hook is there: %v", err, o.has(database))
+	}
+}
+
+func TestWhatAnInstallLeftRunningHoldsUpNoUpgradeOrRemoval(t *testing.T) {
+	o, machine, migrate := operated{newFake(), t}, customHook("post-install", "", "one"), hook("migrate", "pre-upgrade", "")
+	o.deploys(1, settings("v: one"), machine, migrate)
+	o.gives(o.objects[theHook], "v1", "Pod", "launcher", kube.Object{"restartPolicy": "Never"})
+	o.deploys(2, settings("v: two"), machine, migrate)
+	if err := o.runs(step{generation: 3}); err != nil || len(o.ran) != 1 {
 		t.Errorf("got %v, after %v ran", err, o.ran)
 	}
 }

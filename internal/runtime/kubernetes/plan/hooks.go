@@ -119,6 +119,10 @@ func (p *planner) runHook(hook kube.Object, event string) error {
 		p.note("left out %s, since the app's data is from an earlier install", name)
 		p.inv.finish(name)
 		return nil
+	case live.Annotation(runAnnotation) != run && isCustom(live.Ref()) && hasOutwaited(p, p.awaitHook(live)):
+		p.note("left out %s, since the earlier one is still at work", name)
+		p.inv.finish(name)
+		return nil
 	case live.Annotation(runAnnotation) != run:
 		err = p.startHook(hook.Clone(), live, run)
 	case runsOnce(hook.Ref()):
@@ -147,7 +151,7 @@ func (p *planner) startHook(manifest, live kube.Object, run string) error {
 		return errLeaving
 	case live != nil && runsOnce(live.Ref()):
 		return p.makeRoom(live)
-	case p.want.isMadeAnew(manifest, live, p.inv):
+	case remakes(p, manifest, live):
 		return clearForHook(p, manifest, live)
 	case manifest.Ref().Type() == kube.Job:
 		delete(manifest.Map("spec"), expiry)
@@ -235,6 +239,9 @@ func (p *planner) awaitHooks(except ...kube.Ref) error {
 			if live, _ := p.own(ref); !isUnawaited(live) { // what serves it may be down, and a hook may be needed to mend that
 				err = p.awaitHook(live)
 			}
+			if hasOutwaited(p, err) {
+				err = nil
+			}
 		}
 		if !isLasting(err) {
 			errs = append(errs, about(ref, err))
@@ -255,7 +262,7 @@ func (p *planner) awaitHook(live kube.Object) error {
 	case p.Abandon:
 	case isOpenHook(live):
 		begun, err = p.hasBegun(live)
-	case isCustom(live.Ref()) && live.Annotation(runAnnotation) != "" && !live.Deleting():
+	case isCustom(live.Ref()) && live.Annotation(runAnnotation) != "" && !live.Deleting() && !isStanding(live, p.inv):
 		var work customWork
 		work, err = p.workOf(live)
 		begun = work.progress == kube.Working

@@ -38,6 +38,8 @@ type Desired struct {
 	LastGood bool
 	// Rollback is set if an operator asked to go back, or a removal undoes an install. Reverts is set if the generation has failed.
 	Rollback, Reverts bool
+	// Hotfix is set if the Objects are those of an earlier deploy, under other settings.
+	Hotfix bool
 	// GivesBack has a removal give back what was handed over. Unlike with Rollback, a hook that fails holds it up.
 	GivesBack bool
 	// Stopped is set once the instance is to end. All that it may still do is undo a late write.

@@ -3,6 +3,7 @@ package plan
 import (
 	"errors"
 	"slices"
+	"strings"
 
 	"lodestar/internal/runtime/kube"
 )
@@ -22,9 +23,11 @@ func markDisposable(manifest, live kube.Object) {
 	}
 }
 
-// isOneOff reports whether a custom hook surely stands for one piece of work. One that an install makes may be a part of the app.
+// isOneOff reports whether a custom hook surely stands for one piece of work. One that an install makes may be a part of the app,
+// unless a removal made it and its status tells of work.
 func isOneOff(hook kube.Object) bool {
-	return !runsAround(hook, install) || hook.DeletedWhen("hook-succeeded") || kube.HoldsData(hook.Ref())
+	isLastWork := strings.HasSuffix(hook.Annotation(runAnnotation), preDelete) && !hook.Kept() && kube.ProgressOf(hook) != kube.Unreported
+	return isLastWork || !runsAround(hook, install) || hook.DeletedWhen("hook-succeeded") || kube.HoldsData(hook.Ref())
 }
 
 // mayBeNeeded reports whether the app may need a custom hook's object to run, as it does a SealedSecret or a database.
@@ -41,6 +44,13 @@ func (r release) isMadeAnew(hook, live kube.Object, v *inventory) bool {
 	}
 	isGivenBack := v.isAdopted(hook.Ref()) && mayBeNeeded(hook, live)
 	return !isGivenBack && (hook.DeletedBeforeCreation() || hook.DeletedWhen("hook-succeeded"))
+}
+
+// remakes is isMadeAnew, but for what vetRemaking would refuse in a chart that nobody can edit:
+// that of a way back or a hotfix. Such an object is updated in place, and the later hooks run.
+func remakes(p *planner, hook, live kube.Object) bool {
+	isEditable := p.inv.Change.isNew() && !p.inv.Change.Back && !p.Hotfix
+	return p.want.isMadeAnew(hook, live, p.inv) && (isEditable || p.isRemoval() || vetRemaking(p, hook, live) == nil)
 }
 
 // vetRemaking refuses to delete an object for its successor, if nobody may have expected that.

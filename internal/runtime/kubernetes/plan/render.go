@@ -23,7 +23,7 @@ const restartAnnotation = "lodestar/restart"
 func Render(in agent.Instance, opened kube.Release, registry string) (Desired, error) {
 	d := Desired{
 		App: in.App, Generation: in.Generation, Holder: in.ID, Environment: environment(in), Variables: in.Spec.Env, Restart: in.Restart,
-		LastGood: in.Good || in.Reverts, Rollback: in.Rollback, Reverts: in.Reverts,
+		LastGood: in.Good || in.Reverts, Rollback: in.Rollback, Reverts: in.Reverts, Hotfix: in.Spec.Fix != 0,
 		Abandon:  in.Abandon && !in.Reverts, // a revert would give up the hook of the very generation that asked
 		Deadline: time.Duration(in.Spec.Rollout.Deadline), Registry: registry, Secrets: in.Mask(),
 	}

@@ -34,7 +34,7 @@ func (p *planner) vetObject(object kube.Object) error {
 		return nil
 	case err != nil:
 		return err
-	case p.inv.willRun(object) && p.want.isMadeAnew(object, live, p.inv) && vetRemaking(p, object, live) != nil:
+	case p.inv.willRun(object) && remakes(p, object, live) && vetRemaking(p, object, live) != nil:
 		return vetRemaking(p, object, live)
 	case isRedefined && (live == nil || isHook(object)):
 		return nil

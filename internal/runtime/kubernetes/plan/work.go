@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"lodestar/internal/runtime/kube"
@@ -23,7 +24,7 @@ func (r *reader) workOf(hook kube.Object) (work customWork, _ error) {
 	workloads, err := r.workloadsUnder(hook)
 	for _, workload := range workloads {
 		if !kube.IsOver(workload) {
-			work.owned, work.serves = workload.Ref(), work.serves || !kube.Ends(workload) && !isOneOff(hook)
+			work.owned, work.serves = workload.Ref(), work.serves || (!kube.Ends(workload) || hook.Is("Ready")) && !isOneOff(hook)
 		} else if work.progress != kube.Succeeded { // a failure may have been tried again
 			work.progress = kube.ProgressOf(workload)
 		}
@@ -70,6 +71,20 @@ func (r *reader) isUnder(object, above kube.Object, depth int) bool {
 // isUnawaited reports whether other hooks may start while a custom one is at work.
 func isUnawaited(live kube.Object) bool {
 	return live.Annotation(waitAnnotation) == "false" || live.Kept() && !isOneOff(live)
+}
+
+// isStanding reports whether a custom hook is from an install that has succeeded, and no upgrade makes it again.
+// It has become a part of the app, whatever its pods are like: a virtual machine's is never restarted either.
+func isStanding(live kube.Object, v *inventory) bool {
+	run := live.Annotation(runAnnotation)
+	isPast := strings.HasSuffix(run, install) && len(v.Good) > 0 && (v.Change.Event != install || v.Change.Ready)
+	return isPast && !isOneOff(live) && !runsAround(live, upgrade)
+}
+
+// hasOutwaited reports whether a rollback has waited long enough for custom hooks, given what awaitHook said of one.
+// Its hooks are dropped when its patience ends, so they start beside a slow backup while there is time.
+func hasOutwaited(p *planner, wait error) bool {
+	return wait != nil && p.inv.Change.Event == rollback && p.waited("custom hooks") >= p.patience()/2
 }
 
 // noticeWait is how long an operator has to begin on a rollout's hook, before the next may start beside it.
