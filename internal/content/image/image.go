@@ -209,14 +209,21 @@ func (r *reader) addListed(found *Image, manifest oci.Manifest, platform *oci.Pl
 		r.partial = cmp.Or(r.partial, err)
 		return nil
 	}
-	switch {
-	case platform == nil:
-	case platform.Architecture != "" && platform.Architecture != found.Config.Architecture: // a cross-compiled build names its builder's, and runtimes go by the index
-		found.Config.Architecture, found.Config.Variant = platform.Architecture, platform.Variant
-	default: // a variant is often given only in the index
-		found.Config.Variant = cmp.Or(found.Config.Variant, platform.Variant)
+	if platform == nil {
+		return err
 	}
+	// A cross-compiled build names its builder's processor, and runtimes go by the index.
+	if listed := cmp.Or(otherSpellings[platform.Architecture], platform.Architecture); listed != "" && listed != found.Config.Architecture {
+		found.Config.Architecture, found.Config.Variant = listed, ""
+	}
+	found.Config.Variant = cmp.Or(found.Config.Variant, platform.Variant) // it is often given only in the index
 	return err
+}
+
+// otherSpellings are the names that uname and Debian have for processors, which runtimes accept in an index.
+var otherSpellings = map[string]string{
+	"x86_64": "amd64", "x86-64": "amd64", "aarch64": "arm64", "i386": "386", "i686": "386",
+	"armhf": "arm", "armel": "arm", "armv7l": "arm", "armv6l": "arm", "ppc64el": "ppc64le",
 }
 
 func holdsFiles(layer oci.Descriptor) bool {

@@ -79,7 +79,7 @@ func TestTheIndexSaysWhichProcessorABuildIsFor(t *testing.T) {
 	files := it.Layout(it.Image{Architecture: "amd64", Config: oci.ImageConfig{User: "arm"}}, it.Image{Architecture: "amd64", Config: oci.ImageConfig{User: "amd"}})
 	var index oci.Index
 	must(0, json.Unmarshal(files[oci.ImageIndexFile], &index))
-	for i, architecture := range []string{"arm64", "amd64"} {
+	for i, architecture := range []string{"arm64", "x86_64"} {
 		index.Manifests[i].Platform = &oci.Platform{OS: "linux", Architecture: architecture}
 	}
 	files[oci.ImageIndexFile] = must(json.Marshal(index))

@@ -1,6 +1,7 @@
 package container
 
 import (
+	"archive/tar"
 	"fmt"
 	"io"
 	"net"
@@ -72,6 +73,13 @@ func TestWhoeverRunsInRootsPlaceOwnsRootsFiles(t *testing.T) {
 	given := it.File("mine", "")
 	given.Uid, given.Mode = nobody, 0o600
 	r.prints(it.Layout(it.Image{Layers: [][]byte{r.shell, it.Layer(given)}}).Write(t.TempDir()), spec.App{Derived: likeDocker}, "echo kept >/mine && echo >/bin/new && cat /mine", "kept")
+
+	t.Log("A layer that is mostly nobody's is not copied, which would part a file from its second name.")
+	large, second := it.File("large", strings.Repeat("x", 1<<20)), it.File("second", "")
+	second.Typeflag, second.Linkname = tar.TypeLink, "large"
+	large.Uid, second.Uid = nobody, nobody
+	heavy := it.Layout(it.Image{Layers: [][]byte{r.shell, it.Layer(large, second, it.File("roots", ""))}}).Write(t.TempDir())
+	r.prints(heavy, spec.App{Derived: likeDocker}, "test /large -ef /second && echo >/large && echo >/roots && echo >/bin/new && echo shared", "shared")
 	r.checkNothingIsLeft()
 }
 
