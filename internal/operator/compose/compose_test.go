@@ -216,3 +216,17 @@ services:
 		t.Errorf("got %s, want %s", got, want)
 	}
 }
+
+func TestPlainSettingsStayPlainAndShortPasswordsSecret(t *testing.T) {
+	t.Setenv("OLDPWD", "/var/www")
+	apps := applied(project(t, map[string]string{"compose.yaml": `
+services:
+  db: {image: "postgres:17", environment: {POSTGRES_PASSWORD: postgres}}
+  web:
+    image: web
+    environment: {ROOT: /var/www/html, SORTKEY: created_at, CACHE_BYPASS: /health, DIALECT: postgresql, MAX_TOKENS: 100, DB_PASSWORD: 123, ADMIN_PW: ab}
+`}))
+	if got := fmt.Sprint(apps["db"].Secrets, apps["web"].Secrets); got != "map[POSTGRES_PASSWORD:postgres] map[ADMIN_PW:ab DB_PASSWORD:123]" {
+		t.Errorf("the secrets are %s", got)
+	}
+}

@@ -18,8 +18,10 @@ import (
 
 var (
 	secretName    = regexp.MustCompile(`(?i)PASSW|PASSPHRASE|SECRET|TOKEN|CREDENTIAL|APIKEY|(^|_)(PASS|KEY|SALT|PW)($|_)|.PWD$|(KEY|PW|PASS)$`)
-	aboutSecret   = regexp.MustCompile(`(?i)_(FILE|PATH|DIR|TTL|TIMEOUT|LENGTH)$`)
-	switchValue   = regexp.MustCompile(`(?i)^(.{0,2}|\d{3}|true|false|yes|off|null|none)$`)
+	aboutSecret   = regexp.MustCompile(`(?i)_(FILE|PATH|DIR|TTL|TIMEOUT|LENGTH)$|^OLDPWD$|(BY|COM)PASS$|(SORT|CACHE|HOT|PRIMARY|FOREIGN|PARTITION|ROUTING|PUB|PUBLIC|MON)KEY$`)
+	secretItself  = regexp.MustCompile(`(?i)(PASSWORD|PASSPHRASE|PASS|PWD?|PASSWD|SECRET|TOKEN|KEY|SALT)$`)
+	switchValue   = regexp.MustCompile(`(?i)^([01yn]?|true|false|yes|no|on|off|null|none)$`)
+	smallValue    = regexp.MustCompile(`^(.{0,2}|\d{3})$`)
 	innerPassword = regexp.MustCompile(`(?i)://[^/@\s]*:[^/@\s]+@|\b(password|pwd)=[^\s;&$]`)
 	notInVariable = regexp.MustCompile(`\W`)
 	anyReference  = regexp.MustCompile(`\$\([A-Za-z_][\w.]*\)`)
@@ -33,22 +35,26 @@ func escapeAll(command []string) (escaped []string) {
 	return escaped
 }
 
-// looksSecret is false for a switch such as RANDOM_ROOT_PASSWORD=1. Logs hide a secret's value wherever it stands.
+// looksSecret is false for a switch such as RANDOM_ROOT_PASSWORD=1, and a number such as MAX_TOKENS=100. Logs hide a secret's value wherever it stands.
 func looksSecret(variable, value string) bool {
-	return secretName.MatchString(variable) && !aboutSecret.MatchString(variable) && !switchValue.MatchString(value)
+	isPlain := switchValue.MatchString(value) || smallValue.MatchString(value) && !secretItself.MatchString(variable)
+	return secretName.MatchString(variable) && !aboutSecret.MatchString(variable) && !isPlain
 }
 
 // resolveVariables reads every service's, since one's password may be a part of another's value.
 func (p *project) resolveVariables() {
 	const shortest = 6 // a shorter value may stand in a text by chance
 	p.variables = map[string]types.Mapping{}
-	for name := range p.Services {
+	var public []string // a password such as postgres stands in other settings as a host or a dialect
+	for name, given := range p.Services {
+		repository, _, _ := strings.Cut(path.Base(given.Image), ":")
+		public = append(public, name, repository)
 		service, _ := p.withEnvFiles(name) // its conversion reports a failure
 		p.variables[name] = service.Environment.ToMapping()
 	}
 	for _, variables := range slices.AppendSeq([]types.Mapping{p.Environment}, maps.Values(p.variables)) {
 		for name, value := range variables {
-			if len(value) >= shortest && looksSecret(name, value) {
+			if len(value) >= shortest && looksSecret(name, value) && !slices.Contains(public, value) {
 				p.hidden = append(p.hidden, value)
 			}
 		}
