@@ -16,7 +16,7 @@ import (
 type hotfixed struct {
 	cluster       string
 	level         level.Level
-	release       digest.Sum
+	release, next digest.Sum
 	old, settings spec.App
 	secrets       []string
 	// ofCode is set if the fix brings a release, which is inspected by itself.
@@ -35,6 +35,7 @@ func (g *Ground) hotfixedReleases(submit ledger.Submit) (all []hotfixed) {
 		if own, has := submit.Specs[cluster]; has {
 			fix.settings = own
 		}
+		fix.next = submission.ReleaseFor(cluster)
 		fix.ofCode = !submission.Hotfix.ReleaseFor(cluster).IsZero()
 		fix.release, fix.old = g.ledger.Running(cluster, submission.App)
 		if !fix.release.IsZero() {
@@ -47,14 +48,18 @@ func (g *Ground) hotfixedReleases(submit ledger.Submit) (all []hotfixed) {
 // checkHotfixed refuses what a deploy of those settings and that release would be refused for. It is called off the loop.
 func (g *Ground) checkHotfixed(all []hotfixed) *api.Error {
 	checked, opened := map[digest.Sum]bool{}, map[string]bool{}
+	declared := declaredVolumes(g.config)
 	for _, fix := range all {
 		app, fits := fix.settings.Onto(fix.old)
-		key := digest.Of(wire.Encode([]any{fix.release, fix.level, fix.old, fix.settings, fix.secrets}))
+		key := digest.Of(wire.Encode([]any{fix.release, fix.next, fix.level, fix.old, fix.settings, fix.secrets}))
 		if !fits || checked[key] {
 			continue
 		}
 		checked[key] = true
 		err := spec.CheckOnto(fix.settings, fix.old, fix.secrets)
+		if err == nil && app.Stateful && app.Runtime == spec.Container && !fix.ofCode {
+			err = spec.CheckStores(fix.settings, declared(fix.next), fix.old, declared(fix.release))
+		}
 		if err == nil {
 			err = checkSplicesVolumes(fix)
 		}
@@ -69,6 +74,20 @@ func (g *Ground) checkHotfixed(all []hotfixed) *api.Error {
 		}
 	}
 	return nil
+}
+
+// declaredVolumes gives those of a release's image, which it reads once. One that cannot be read has none.
+func declaredVolumes(config Config) func(digest.Sum) []string {
+	known := map[digest.Sum][]string{}
+	return func(id digest.Sum) []string {
+		if _, isKnown := known[id]; !isKnown && config.Open != nil {
+			known[id] = nil
+			if manifest, chunks, unread := config.Open(id); unread == nil {
+				known[id] = inspect.Volumes(manifest, chunks)
+			}
+		}
+		return known[id]
+	}
 }
 
 // mayMoveHome reports whether the spliced spec has another user or other volumes, by which the older image's HOME may not be kept.

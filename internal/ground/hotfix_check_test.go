@@ -96,3 +96,32 @@ func TestAHotfixsVariablesReplaceThoseOfWhicheverChartRuns(t *testing.T) {
 		}
 	}
 }
+
+func TestAHotfixMayNotSendTheOldImageToAnotherStore(t *testing.T) {
+	var store releasetest.Memory
+	manifests, g := map[digest.Sum]*release.Manifest{}, new(Ground)
+	g.config.Open = func(id digest.Sum) (*release.Manifest, release.Source, error) { return manifests[id], &store, nil }
+	declaring := func(path string) digest.Sum {
+		layout := it.Layout(it.Image{Config: oci.ImageConfig{Volumes: map[string]struct{}{path: {}}}})
+		manifest, err := release.Read(t.Context(), layout.Write(t.TempDir()), &store)
+		if err != nil {
+			t.Fatal(err)
+		}
+		manifests[digest.Of([]byte(path))] = manifest
+		return digest.Of([]byte(path))
+	}
+	storing := func(path string) spec.App {
+		return spec.App{Runtime: spec.Container, Stateful: true, Env: map[string]string{"STORE": path}}
+	}
+	for _, c := range []struct{ before, volume, after, want string }{
+		{"", "/new", "/new/db", "STORE names /new"},
+		{"/old/db", "/new", "", "names its volume /old"},
+		{"/old/db", "/new", "/old/db", "<nil>"},
+		{"/old/audit.log", "/old/", "", "<nil>"},
+	} {
+		fix := hotfixed{level: level.Fifth, release: declaring("/old"), old: storing(c.before), next: declaring(c.volume), settings: storing(c.after)}
+		if got := fmt.Sprint(g.checkHotfixed([]hotfixed{fix})); !strings.Contains(got, c.want) {
+			t.Errorf("%+v: got %s", c, got)
+		}
+	}
+}

@@ -571,6 +571,13 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 
 ## Machines, processes and containers
 - [Who owned a container's files depended on one file, the machine's past, or another site](one-file-of-nobodys-takes-roots.md)
+- [`convert` made secrets of plain settings, and wrote a short password in the clear](convert-misjudges-secrets.md)
+- [All of nobody's files were copied at each start](nobodys-files-are-copied-at-each-start.md)
+- [An image whose index says x86_64 no longer ran](index-spells-the-processor-otherwise.md)
+- [A hotfix started the old image on an empty store, and its writes were lost](hotfix-sends-the-old-image-to-another-store.md)
+- [A removal deleted its last backup at work, if the install takes one too](removal-deletes-a-backup-that-installs-make.md)
+- [A virtual machine that an install made held up every upgrade, and the removal](standing-custom-hook-holds-up-upgrades.md)
+- [A rollback skipped its down migration in silence, because of a custom hook](rollback-drops-its-hooks-for-a-custom-one.md)
 - [A machine or a pod got another processor's build](build-chosen-by-its-configuration.md)
 - [A machine that missed a rollback gave the good image the failed one's volume](late-machine-mounts-a-failed-volume.md)
 - [After a failed surge, the log was another instance's](surge-shares-one-log.md)

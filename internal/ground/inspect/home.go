@@ -20,6 +20,17 @@ func Home(app spec.App, manifest *release.Manifest, chunks release.Source, layer
 	return checkHome(app, images)
 }
 
+// Volumes lists the paths that a release's images declare as volumes.
+func Volumes(manifest *release.Manifest, chunks release.Source) (paths []string) {
+	images, _ := image.Read(filetree.Release(manifest, chunks)) // Release reports damage
+	for _, found := range images {
+		for _, name := range slices.Sorted(maps.Keys(found.Config.Config.Volumes)) {
+			paths = append(paths, path.Join("/", name))
+		}
+	}
+	return paths
+}
+
 // checkHome refuses a stateful container whose HOME is not kept, unless its spec chose that.
 // Only its author knows whether that directory holds the image's programs or the app's data.
 func checkHome(app spec.App, images []*image.Image) error {

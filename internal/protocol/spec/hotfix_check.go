@@ -72,14 +72,48 @@ func CheckOnto(a, old App, secrets []string) error {
 			return fmt.Errorf("it keeps what it writes to %s in %s, which the file drops", volume.Target(), volume.Source())
 		}
 	}
-	for _, volume := range a.Volumes {
-		path := volume.Target()
-		isThere := slices.ContainsFunc(spliced.Volumes, func(v Volume) bool { return strings.HasPrefix(path+"/", v.Target()+"/") })
-		if field := namerOf(spliced, path); !isThere && field != "" && namerOf(old, path) == "" {
-			return fmt.Errorf("%s names %s, where only the file's own release has a volume", field, path)
-		}
+	if err := checkGained(spliced, old, targetsOf(a.Volumes), targetsOf(spliced.Volumes)); err != nil {
+		return err
 	}
 	return checkDropped(spliced, old)
+}
+
+// CheckStores says why an older image might keep its data elsewhere under a stateful container's settings than it did.
+// Each app comes with the volumes that its image declares, which only those who have both images know.
+func CheckStores(a App, declares []string, old App, oldDeclares []string) error {
+	spliced, _ := a.Onto(old)
+	next := slices.Concat(targetsOf(a.Volumes), declares)
+	if err := checkGained(spliced, old, next, slices.Concat(targetsOf(spliced.Volumes), oldDeclares)); err != nil {
+		return err
+	}
+	for _, path := range slices.Concat(targetsOf(old.Volumes), oldDeclares) {
+		isKept := liesIn(path, slices.Concat(targetsOf(spliced.Volumes), oldDeclares))
+		if field := namerOf(old, path); isKept && !liesIn(path, next) && field != "" && namerOf(spliced, path) == "" {
+			return fmt.Errorf("its %s names its volume %s, and no setting of the file's does", field, path)
+		}
+	}
+	return nil
+}
+
+// checkGained finds a setting that sends an older release to a path where only the next has a volume.
+func checkGained(spliced, old App, next, kept []string) error {
+	for _, path := range next {
+		if field := namerOf(spliced, path); !liesIn(path, kept) && field != "" && namerOf(old, path) == "" {
+			return fmt.Errorf("%s names %s, a volume that is new in this deploy's file or image", field, path)
+		}
+	}
+	return nil
+}
+
+func targetsOf(volumes []Volume) (paths []string) {
+	for _, volume := range volumes {
+		paths = append(paths, volume.Target())
+	}
+	return paths
+}
+
+func liesIn(path string, dirs []string) bool {
+	return slices.ContainsFunc(dirs, func(dir string) bool { return strings.HasPrefix(path+"/", dir+"/") })
 }
 
 func checkWhole(a App, secrets []string) error {
