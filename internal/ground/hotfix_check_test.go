@@ -17,6 +17,7 @@ import (
 	"lodestar/internal/ground/inspect"
 	"lodestar/internal/ground/ledger"
 	lt "lodestar/internal/ground/ledger/ledgertest"
+	"lodestar/internal/platform/knownbug"
 	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
@@ -124,4 +125,11 @@ func TestAHotfixMayNotSendTheOldImageToAnotherStore(t *testing.T) {
 			t.Errorf("%+v: got %s", c, got)
 		}
 	}
+}
+
+func TestKnownBugAHotfixMayListAVolumeThatTheRunningImageDeclares(t *testing.T) {
+	old := spec.App{Runtime: spec.Container, Stateful: true} // its image has /data, which a cluster's controllers cannot see
+	next := old
+	next.Volumes, next.Env = []spec.Volume{{Path: "/data"}}, map[string]string{"AUDIT_LOG": "/data/audit.log"}
+	knownbug.Shows(t, func() error { return spec.CheckOnto(next, old, nil) })
 }
