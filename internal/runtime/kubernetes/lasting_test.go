@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"lodestar/internal/runtime/kube"
 	"lodestar/internal/runtime/kube/kubetest"
@@ -89,7 +90,10 @@ func aCustomHookTakesItsTurnByName(m *machine) {
 			order += name
 		}
 	}
-	install.ends()
+	install.until("the end", func(p plan.Plan) bool {
+		install.skip(time.Second) // an operator has some seconds to begin on each custom hook
+		return p.Verdict == nil && p.Untidy == nil
+	})
 	m.equal("their order", order, "abc")
 }
 
