@@ -8,7 +8,7 @@ A node that wants keys asks for them, in the way that a joined node always has: 
 
 | Site | Asks for keys | Until |
 |---|---|---|
-| A cluster | Once its derived key has ended. `init`'s agents, once a member is revoked by name | For good. Agents that `init` wrote keep their certificates |
+| A cluster | Once its derived key has ended. `init`'s agents never do | For good. Agents that `init` wrote keep their certificates |
 | The ground | Once a replica's certificate is revoked | Its `lanKeyVersion` is raised |
 
 A member with no good key asks for none, and at the ground takes even a revoked certificate. After a restore on three new computers all are pending, and only their group can take the approval.
@@ -17,7 +17,7 @@ A member with no good key asks for none, and at the ground takes even a revoked 
 
 | Option | Verdict |
 |---|---|
-| Never end a certificate that a replacement shares, and change nothing else | The copy stays a member. Kept only for a ground below level 5, with a warning, since 4.0 takes no key there |
+| Never end a certificate that a replacement shares, and change nothing else | The copy stays a member. Kept only below level 5, with a warning, since 4.0 would refuse the replacement |
 | End every member's certificate with `--superseded` | Nodes of 4.0 would refuse each other, also after a wipe back to that package. It would not mend a site that did that step under 4.0 |
 | Show the key whenever the node's own certificate is revoked | A replica that was off does not know that, and the one with the highest number dials nobody, so it would never learn. Kept only as an addition on clusters: the drawn histories found an approved member that a pending one refused |
 | Have the ground ask once its derived key has ended, as a cluster does | One old computer and two new ones could then form no group after a routine rotation. The manual's steps after a theft raise `lanKeyVersion` anyway |
@@ -25,7 +25,7 @@ A member with no good key asks for none, and at the ground takes even a revoked 
 The drawn histories also found that a ground which asked still took the certificates that were not revoked, so a copy could leave its key out. It now takes none.
 
 ## What remains
-A tester installed all three controllers again after a routine rotation. `init`'s agents refused them, so they had no keepers, formed no group, and could not tell the ground that they were pending. Those agents now go by certificates until a member is revoked by name. A copy at a controller's address can so give them orders, as under 4.0. After such a revocation the same reinstallation still waits, with no word, and needs a ticket. Letting a controller with no group send hellos would mend both, and was not built.
+A tester installed all three controllers again after a routine rotation. `init`'s agents refused them, so they had no keepers, formed no group, and could not tell the ground that they were pending. Those agents now go by certificates, as under 4.0, so a copy that is not revoked by name can give them orders from a controller's address. A first try had them ask for keys once any member was revoked, and the tester stranded the site again after a routine replacement. From level 5 a cluster's shared certificate is therefore ended too, and the replacement shows its key. Letting a controller with no group send hellos would let agents be strict, and was not built.
 
 A controller that is wiped back to a package before 4.0 can show only its certificate, and the first version kept it out for good: `TestAFleetFromBeforeTicketsComesToThemOverItsLinks` hung. A node whose own package is that old now takes certificates too. It still asks for keys, so an image is refused there, and only a thief who leaves its key out is not.
 

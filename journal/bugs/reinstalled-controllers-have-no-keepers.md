@@ -4,8 +4,6 @@
 
 **Cause.** `init`'s agents refused the pending controllers. With no keepers those formed no group, and only a leader tells the ground of keys.
 
-**Fix.** Such agents go by certificates until a member has been revoked by name.
+**Fix.** Such agents go by certificates, and a revoked controller's is ended even if its replacement shares it. A first fix lasted only until a member was revoked by name.
 
-**Left.** After such a revocation, three new controllers must join by ticket.
-
-**Test.** `TestInitsAgentsKeepForNewControllersAfterARotation`.
+**Test.** `TestInitsAgentsKeepForNewControllers`.

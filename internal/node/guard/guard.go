@@ -85,19 +85,19 @@ func (k *knowledge) latestGood() (keys.Secret, bool) {
 	return keys.Secret{}, false
 }
 
-// waits is true of a member with no good key. It goes by certificates, since a site that has been installed
+// waits is true of a node with no good key. It goes by certificates, since a site that has been installed
 // again has only such members, and must form its group before anyone can approve them. That takes
-// its keepers too, so init's agents do the same, until a member is revoked by name and may be in a thief's hands.
-func (g *Guard) waits(known *knowledge) bool {
-	_, good := known.good()
-	return !good && (len(known.own.Keys) > 0 || g.config.Ground || !known.roll().HasLostAMember())
+// its keepers too, so init's agents, which have no key at all, do the same.
+func (k *knowledge) waits() bool {
+	_, good := k.good()
+	return !good
 }
 
 func (g *Guard) asksForKeys(known *knowledge) bool {
 	switch {
 	case g.config.Issuer == nil:
 		return true
-	case len(known.roll().Ended()) == 0 || g.waits(known):
+	case len(known.roll().Ended()) == 0 || known.waits():
 		return false
 	}
 	issuer := keys.IssuerKey(g.config.Issuer)
@@ -202,7 +202,7 @@ func (g *Guard) checkIssued(known *knowledge, shown []*x509.Certificate) error {
 	if err := keys.CheckIssued(shown[0], issuer); err != nil {
 		return err
 	}
-	switch ground, waits := g.config.Ground, g.waits(known); {
+	switch ground, waits := g.config.Ground, known.waits(); {
 	case ground && waits:
 	case g.isEnded(known, keys.IssuerKey(issuer), place):
 		return fmt.Errorf("the certificate of %s is revoked", place)

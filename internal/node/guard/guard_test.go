@@ -157,12 +157,15 @@ func TestAnEarlierProgramMeetsANodeThatAlsoHasAGrantedKey(t *testing.T) {
 }
 
 func TestOnlyANodeWithAnOldPackageTakesABareCertificateAfterARevocation(t *testing.T) {
-	agent := written(lan.Machine(0), 0).knowing(stated(signing.KeyChange{Members: []signing.Key{{1}}}))
+	h := newHistory(t, 1)
+	h.sign(h.roll().Revoke(origin.Key))
+	h.confer()
+	peer := h.computers[1]
 	wiped := must(root.Issuer(spec.Site{Node: site}).Issue(lan.Replica(0)).MutualTLS())
 	for _, old := range []bool{false, true} {
-		g := guard.New(agent.config, agent.own)
+		g := guard.New(peer.config, peer.own)
 		g.OldPackage = old
-		if err := shake(t, wiped, g.TLS(agent.place, agent.issued)); (err == nil) != old {
+		if err := shake(t, wiped, g.TLS(peer.place, peer.issued)); (err == nil) != old {
 			t.Errorf("with an old package %v: %v", old, err)
 		}
 	}

@@ -168,7 +168,7 @@ func (h *history) revokeGone() bool {
 		meant = append(meant, c)
 	}
 	served := slices.DeleteFunc(slices.Clone(h.computers), func(c *computer) bool { return !c.serves || !h.isGood(c) })
-	if len(names) == 0 || !h.sign(h.roll().RevokeNamed(names, h.origin.Ground)) {
+	if len(names) == 0 || !h.sign(h.roll().RevokeNamed(names, true)) {
 		return false
 	}
 	for _, c := range meant {
@@ -258,8 +258,12 @@ func (h *history) check(before []computer) {
 			continue
 		case !want && face.place == "machine/1" && !h.roll().Outgrown(face.place) && !c.revoked: // no good member has that place
 			continue
-		case !want && face.issued != nil && len(judge.own.Keys) == 0 && len(c.own.Keys) > 0 && !h.roll().HasLostAMember():
-			want = true // init's agents still go by certificates
+		case face.issued != nil && len(judge.own.Keys) == 0 && len(c.own.Keys) > 0: // init's agents go by certificates
+			ended := h.roll().Ends(signing.Certificate{Issuer: c.own.Badge.Issuer, Place: face.place})
+			if want && ended { // it hears of that from its peers, and then shows its key
+				face = c.member
+			}
+			want = want || !ended
 		case !want && face.issued != nil && h.random.IntN(2) == 0:
 			face.own = keys.Own{}
 		}
@@ -347,12 +351,13 @@ func TestAnAgentIsRevokedAgainUnderANewIssuer(t *testing.T) {
 	}
 }
 
-func TestInitsAgentsKeepForNewControllersAfterARotation(t *testing.T) {
+func TestInitsAgentsKeepForNewControllers(t *testing.T) {
 	h := newHistory(t, 1)
 	agent := h.computers[lan.Replicas]
 	h.sign(h.roll().Rotate(), nil)
 	h.confer()
 	h.sign(h.roll().RevokeSuperseded())
+	h.sign(h.roll().RevokeNamed([]string{"controller/2"}, true))
 	h.install(lan.Replica(0))
 	h.confer()
 	if err := shake(t, h.computers[len(h.computers)-1].tls(), agent.tls()); err != nil {

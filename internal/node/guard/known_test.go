@@ -15,12 +15,3 @@ func TestKnownBugAControllerWithAnOldPackageReturnsAmongNewerOnes(t *testing.T) 
 	wiped := must(root.Issuer(spec.Site{Node: site}).Issue(lan.Replica(1)).MutualTLS())
 	knownbug.ShowsIf(t, shake(t, wiped, h.computers[0].tls()) != nil, "it can show no key, and is refused")
 }
-
-func TestKnownBugNewControllersHaveKeepersAfterOneWasRevoked(t *testing.T) {
-	h := newHistory(t, 1)
-	agent := h.computers[lan.Replicas]
-	h.sign(h.roll().RevokeNamed([]string{"controller/2"}, false))
-	h.install(lan.Replica(0))
-	h.confer()
-	knownbug.ShowsIf(t, shake(t, h.computers[len(h.computers)-1].tls(), agent.tls()) != nil, "the agent refuses it, so no group forms to ask for approval")
-}

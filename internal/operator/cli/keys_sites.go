@@ -68,6 +68,8 @@ func describeEffect(site siteRoll, change signing.KeyChange) (warnings []string)
 	switch {
 	case site.roll.Ground && len(effect.Shared) > 0:
 		warn("a copy of %s has the certificate of its replacement, and stays a member until you raise the ground's lanKeyVersion", strings.Join(effect.Shared, " or "))
+	case site.entry.Role == message.Cluster && len(effect.Shared) > 0:
+		warn("a copy of %s has the certificate of its replacement, which init's agents and any node that runs 4.0 take until you raise the site's lanKeyVersion", strings.Join(effect.Shared, " or "))
 	case site.entry.Role == message.Cluster && site.roll.Derived && len(change.Revoke) > 0 && mayBeOld:
 		warn("a node there that runs 4.0, or has a package from before that, still admits a copy of what init wrote for its present controllers")
 	}
@@ -183,8 +185,7 @@ func newRevokeKey(term *terminal) *cobra.Command {
 			return keyDraft{}, err
 		}
 		return change.draft(ctx, client, query, func(site siteRoll) (signing.KeyChange, error) {
-			// A cluster's members need no revoked certificate to shut a copy out, and those of 4.0 would refuse each other.
-			return site.roll.RevokeNamed(named[site.Site], site.roll.Ground && site.entry.AdmitsByKey())
+			return site.roll.RevokeNamed(named[site.Site], site.entry.AdmitsByKey())
 		})
 	})
 }

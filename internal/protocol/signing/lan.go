@@ -29,9 +29,6 @@ func (r Roll) Outgrown(place string) bool {
 	return len(r.Ended()) > 0 && (strings.HasPrefix(place, replicaPrefix) || r.hasMemberOfInit(place))
 }
 
-// HasLostAMember reports whether one has been revoked with all its keys.
-func (r Roll) HasLostAMember() bool { return len(r.members) > 0 }
-
 func (r Roll) hasMemberOfInit(place string) bool {
 	return slices.ContainsFunc(r.Entries, func(e Entry) bool { return e.Good && e.isOfInit(place) })
 }
