@@ -25,7 +25,7 @@ A member with no good key asks for none, and at the ground takes even a revoked 
 The drawn histories also found that a ground which asked still took the certificates that were not revoked, so a copy could leave its key out. It now takes none.
 
 ## What remains
-A tester installed all three controllers again after a routine rotation. `init`'s agents refused them, so they had no keepers, formed no group, and could not tell the ground that they were pending. Those agents now go by certificates, as under 4.0, so a copy that is not revoked by name can give them orders from a controller's address. A first try had them ask for keys once any member was revoked, and the tester stranded the site again after a routine replacement. From level 5 a cluster's shared certificate is therefore ended too, and the replacement shows its key. Letting a controller with no group send hellos would let agents be strict, and was not built.
+A tester installed all three controllers again after a routine rotation. `init`'s agents refused them, so they had no keepers, formed no group, and could not tell the ground that they were pending. Those agents now go by certificates, as under 4.0, so a copy that is not revoked by name can give them orders from a controller's address. A first try had them ask for keys once any member was revoked, and the tester cut the site off again after a routine replacement. Both were first taken for a wait without end, and proved afterwards to last 10 to 13 minutes. So strict agents would cost only that delay, and the choice is worth weighing again. From level 5 a cluster's shared certificate is therefore ended too, and the replacement shows its key. Letting a controller with no group send hellos would let agents be strict, and was not built.
 
 A controller that is wiped back to a package before 4.0 can show only its certificate, and the first version kept it out for good: `TestAFleetFromBeforeTicketsComesToThemOverItsLinks` hung. A node whose own package is that old now takes certificates too. It still asks for keys, so an image is refused there, and only a thief who leaves its key out is not.
 

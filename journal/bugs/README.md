@@ -880,4 +880,4 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A ground at level 4 saved more secrets than 4.0 could bear](more-secrets-than-4.0-takes.md)
 - [Three defaults left a way in](unsafe-defaults.md)
 - [A stolen agent could not be revoked, once its place had been under an earlier issuer](agent-cannot-be-revoked-twice.md)
-- [Controllers that were all installed again after a rotation could not be approved](reinstalled-controllers-have-no-keepers.md)
+- [Controllers that were all installed again after a rotation were cut off for ten minutes](reinstalled-controllers-have-no-keepers.md)

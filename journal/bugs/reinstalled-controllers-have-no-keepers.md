@@ -1,6 +1,6 @@
-# Controllers that were all installed again after a rotation could not be approved
+# Controllers that were all installed again after a rotation were cut off for ten minutes
 
-**Showed** to the tester of the fix that [admits members by key](../admitted-by-key.md), from which it came. The site was cut off.
+**Showed** to the tester of the fix that [admits members by key](../admitted-by-key.md), from which it came. The site was cut off until it had waited out its silent keepers, which took 10 to 13 minutes. Release 4.0 took about 10 s.
 
 **Cause.** `init`'s agents refused the pending controllers. With no keepers those formed no group, and only a leader tells the ground of keys.
 
