@@ -4,7 +4,6 @@ import (
 	"encoding/base64"
 	"encoding/json"
 	"fmt"
-	"regexp"
 	"strings"
 	"unicode"
 	"unicode/utf16"
@@ -61,24 +60,23 @@ var urlStyles = []struct{ kept, space string }{
 
 func urlForms(value string) (forms []string) {
 	for _, style := range urlStyles {
-		var form strings.Builder
-		for _, c := range []byte(value) {
-			switch r := rune(c); {
-			case c == ' ':
-				form.WriteString(style.space)
-			case r <= unicode.MaxASCII && (unicode.IsLetter(r) || unicode.IsDigit(r)), strings.ContainsRune(style.kept, r):
-				form.WriteByte(c)
-			default:
-				fmt.Fprintf(&form, "%%%02X", c)
+		for _, escape := range []string{"%%%02X", "%%%02x"} {
+			var form strings.Builder
+			for _, c := range []byte(value) {
+				switch r := rune(c); {
+				case c == ' ':
+					form.WriteString(style.space)
+				case r <= unicode.MaxASCII && (unicode.IsLetter(r) || unicode.IsDigit(r)), strings.ContainsRune(style.kept, r):
+					form.WriteByte(c)
+				default:
+					fmt.Fprintf(&form, escape, c)
+				}
 			}
+			forms = append(forms, form.String())
 		}
-		forms = append(forms, form.String(), urlEscape.ReplaceAllStringFunc(form.String(), strings.ToLower))
 	}
 	return forms
 }
-
-// urlEscape has lower-case digits from some encoders.
-var urlEscape = regexp.MustCompile(`%[0-9A-F]{2}`)
 
 // base64Spellings turn the standard alphabet into itself, the one for URLs, and what a query or PHP's JSON makes of it.
 var base64Spellings = []*strings.Replacer{
