@@ -8,6 +8,15 @@ For three releases running, most wrong answers were in rollbacks, cancellations 
 
 `cluster/search_test.go` plays every history within some bounds on a real ledger, controller and agents. The model in `search_model_test.go` judges it, and [the manual](../docs/rollouts.md#which-release-runs) states that model. A refused command is not played, so each family must keep 97% of the histories that 4.0 accepts.
 
+| Family | Histories that 4.0 accepts | Wrong in 4.0 | Accepted now | Wrong now |
+|---|--:|--:|--:|--:|
+| `deep` | 25,479 | 4,295 | 25,065 | 8 |
+| `slow` | 25,681 | 6,482 | 25,681 | 26 |
+| `pairs` | 9,851 | 3,708 | 9,851 | 18 |
+| `hooks` | 708 | 183 | 708 | 0 |
+
+The figures for 4.0 are by the first model, and most of them only fail to name what a return restored. The last whole run of `wide` had 62 wrong of 50,419, against 5,775 of 50,560. Those were returns to or from a hotfix on probation, and their simplest now pass.
+
 The model was changed where it was silent or wrong. A deploy falls back past an undone release only as far as the one that the cluster remembers. An undoing that fails may leave the whole undone commit. And the model first took the cluster's word on whether a return has a probation, which hid [a bug](bugs/return-ends-a-probation.md) until a tester found it.
 
 ## The choices

@@ -60,6 +60,8 @@ func TestHistoriesThatOnceWentBackWrongly(t *testing.T) {
 		"pairs: both-cache-probation contact fail both undo", "pairs: both-cache-probation deliver both-cache-probation deliver undo",
 		"deep: probation contact staged deploy deliver rollback", "deep: probation contact deploy deliver cancel",
 		"wide: deploy deploy deliver rollback broken", "wide: probation contact deploy deliver rollback deliver fail",
+		"pairs: both-cache-probation deliver both contact undo", "pairs: both-api-probation api deliver cancel-api",
+		"wide: probation hotfix words rollback", "wide: probation deliver hotfix words rollback", "wide: hotfix-probation deploy words rollback-hotfix words",
 		"slow: probation deliver deploy deploy rollback-hotfix words", "hooks: probation", "hooks: staged deploy deliver rollback",
 	} {
 		if err := judgeHistory(t, history); err != nil {

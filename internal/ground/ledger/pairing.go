@@ -17,6 +17,15 @@ func (l *Ledger) rejoin(pair *Pair, step *Step) {
 		return
 	}
 	target, cancels := l.lastStepOf(pair, step.Origin), step.Action == api.Cancel
+	// A later commit that has passed says nothing of the target's.
+	untried := func() bool {
+		for app, member := range target.Ties.Group {
+			if partner, _ := l.Step(pair.Cluster, app, member); partner.Outcome.OnProbation {
+				return true
+			}
+		}
+		return !target.ran() || target.Outcome.OnProbation || isUndecided(l, pair, target)
+	}
 	excludes := map[string]spec.Generations{}
 	if cancels {
 		maps.Copy(excludes, target.Ties.Excludes)
@@ -26,7 +35,7 @@ func (l *Ledger) rejoin(pair *Pair, step *Step) {
 	for app, member := range target.Ties.Group {
 		switch other := l.Pair(pair.Cluster, app); {
 		case other == nil:
-		case !cancels && (!target.ran() || isUndecided(l, pair, target)):
+		case !cancels && untried():
 			step.Ties.Group, step.Ties.Retries = step.Ties.Group.AtLeast(spec.Needs{app: member}), true
 		case step.Resumes, cancels && other.Newest().Meets(member) && !other.turnedBack(other.Newest()):
 			step.Ties.Group = step.Ties.Group.AtLeast(spec.Needs{app: member})

@@ -191,13 +191,16 @@ func (r *replayer) revertsPastUndone(own *intent, version int) bool {
 	if own == nil || !own.op.Broken || !wasGood || slices.ContainsFunc(slices.Collect(maps.Values(r.good)), since) {
 		return false
 	}
+	rolledBack := false
 	for _, in := range slices.Backward(r.intents) {
 		switch {
-		case in.generation >= own.generation, in.op.Broken:
-		case in.settled != never:
+		case in.generation >= own.generation:
+		case in.op.Kind == scenario.Rollback && in.settled == never:
+			rolledBack = true
+		case rolledBack: // this is what it undoes
+			return in.op.Kind != scenario.Rollback && !in.op.Broken && in.began != never && r.good[in.version] == never
+		case !in.op.Broken && in.settled != never:
 			return false
-		case in.op.Kind == scenario.Rollback:
-			return true
 		}
 	}
 	return false
