@@ -15,7 +15,7 @@ For three releases running, most wrong answers were in rollbacks, cancellations 
 | `pairs` | 9,851 | 3,708 | 9,851 | 18 |
 | `hooks` | 708 | 183 | 708 | 0 |
 
-The figures for 4.0 are by the first model, and most of them only fail to name what a return restored. The last whole run of `wide` had 62 wrong of 50,419, against 5,775 of 50,560. Those were returns to or from a hotfix on probation, and their simplest now pass.
+`pairs` was last run whole before the fixes for partners that stay. The figures for 4.0 are by the first model, and most of them only fail to name what a return restored. The last whole run of `wide` had 62 wrong of 50,419, against 5,775 of 50,560. Those were returns to or from a hotfix on probation, and their simplest now pass.
 
 The model was changed where it was silent or wrong. A deploy falls back past an undone release only as far as the one that the cluster remembers. An undoing that fails may leave the whole undone commit. And the model first took the cluster's word on whether a return has a probation, which hid [a bug](bugs/return-ends-a-probation.md) until a tester found it.
 

@@ -9,6 +9,7 @@ import (
 	"lodestar/api"
 	"lodestar/internal/platform/knownbug"
 	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
 )
 
 // These are the simplest of the histories that still go wrong.
@@ -119,4 +120,23 @@ func TestKnownBugCodeThatWasRolledBackAloneReturnsAfterLostDisks(t *testing.T) {
 			equal(t, "the models after it", s.models(), "m1 m1 m1")
 		}
 	}
+}
+
+func TestAFailedCommitKeepsWhatAPartnerThatStaysNeeds(t *testing.T) {
+	t.Parallel()
+	s, second, third := installedChain(t), chainAt(2), chainAt(3)
+	stays := longOnProbation(second[1])
+	stays.Spec.Rollout.OnFailure = spec.Hold
+	s.save(second[0].intent(), stays, second[2].intent())
+	s.contact()
+	third[0].flaw = "sick"
+	s.commit(third[:]...)
+	s.contact()
+	equal(t, "the database's last good generation", s.statusOf("db").Good, 2)
+}
+
+func TestKnownBugAnUndoingResumesTheProbationOfItsGroup(t *testing.T) {
+	t.Parallel()
+	r := families["pairs"].play(t, strings.Fields("both-cache-probation deliver both contact undo"), false)
+	knownbug.ShowsIf(t, r.end == "c2 a2", "it is not on probation")
 }

@@ -8,6 +8,8 @@
 
 **Fix.** Every member of a group that has not passed inherits the fallback, and status names that, so the ground gives it back after a loss. A repeat on probation stays in its group. An undoing onto a commit that is not known to have passed is a group, marked `Retries`. Only the failure of another member's return counts against it.
 
+The tester of this fix found that it took a member back under a partner that stays, such as a stateful one. So the fallback is inherited only if `allMayRevert`.
+
 **Cost.** A member keeps its earlier release while it has a group. An undoing that fails now takes the whole group back to the last commit that passed, which may be the undone one.
 
 **Tests.** The search's family `pairs`, and `TestHistoriesThatOnceWentBackWrongly`.

@@ -6,6 +6,6 @@
 
 **Cause.** The undone release became `Prior`, so `retreats` took v2 for older than the last good one. The search missed it, since its model took the cluster's word on whether a return has a probation.
 
-**Fix.** A return to a deploy between `Prior` and `Good` resumes its probation, and keeps `Prior`. The model now says when a return has one. It costs nothing.
+**Fix.** A return to a deploy between `Prior` and `Good` resumes its probation, and keeps `Prior`. The model now says when a return has one. It costs nothing. A return in a group does not resume one: that was tried with each fallback, and both parted the group.
 
 **Tests.** The search, and `TestHistoriesThatOnceWentBackWrongly`.
