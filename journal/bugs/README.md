@@ -881,3 +881,4 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [Three defaults left a way in](unsafe-defaults.md)
 - [A stolen agent could not be revoked, once its place had been under an earlier issuer](agent-cannot-be-revoked-twice.md)
 - [Controllers that were all installed again after a rotation were cut off for ten minutes](reinstalled-controllers-have-no-keepers.md)
+- [Three more ways in which a custom hook lost work](second-instances-of-custom-hooks.md)

@@ -224,9 +224,9 @@ services:
   db: {image: "postgres:17", environment: {POSTGRES_PASSWORD: postgres}}
   web:
     image: web
-    environment: {ROOT: /var/www/html, SORTKEY: created_at, CACHE_BYPASS: /health, DIALECT: postgresql, MAX_TOKENS: 100, DB_PASSWORD: 123, ADMIN_PW: ab}
+    environment: {ROOT: /var/www/html, SORTKEY: created_at, CACHE_BYPASS: /health, DSN: "app:postgres@db", SECRET_COMMONKEY: x9f3, TOKEN_BYPASS: k2m8, MAX_TOKENS: 100, DB_PASSWORD: 123, ADMIN_PW: ab}
 `}))
-	if got := fmt.Sprint(apps["db"].Secrets, apps["web"].Secrets); got != "map[POSTGRES_PASSWORD:postgres] map[ADMIN_PW:ab DB_PASSWORD:123]" {
+	if got := fmt.Sprint(apps["db"].Secrets, apps["web"].Secrets); got != "map[POSTGRES_PASSWORD:postgres] map[ADMIN_PW:ab DB_PASSWORD:123 DSN:app:postgres@db SECRET_COMMONKEY:x9f3 TOKEN_BYPASS:k2m8]" {
 		t.Errorf("the secrets are %s", got)
 	}
 }

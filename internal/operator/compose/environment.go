@@ -18,7 +18,8 @@ import (
 
 var (
 	secretName    = regexp.MustCompile(`(?i)PASSW|PASSPHRASE|SECRET|TOKEN|CREDENTIAL|APIKEY|(^|_)(PASS|KEY|SALT|PW)($|_)|.PWD$|(KEY|PW|PASS)$`)
-	aboutSecret   = regexp.MustCompile(`(?i)_(FILE|PATH|DIR|TTL|TIMEOUT|LENGTH)$|^OLDPWD$|(BY|COM)PASS$|(SORT|CACHE|HOT|PRIMARY|FOREIGN|PARTITION|ROUTING|PUB|PUBLIC|MON)KEY$`)
+	aboutSecret   = regexp.MustCompile(`(?i)_(FILE|PATH|DIR|TTL|TIMEOUT|LENGTH)$`)
+	plainWord     = regexp.MustCompile(`(?i)(^|_)(OLDPWD|(BY|COM)PASS|(SORT|CACHE|HOT|PRIMARY|FOREIGN|PARTITION|ROUTING|PUB|PUBLIC|MON)KEY)$`)
 	secretItself  = regexp.MustCompile(`(?i)(PASSWORD|PASSPHRASE|PASS|PWD?|PASSWD|SECRET|TOKEN|KEY|SALT)$`)
 	switchValue   = regexp.MustCompile(`(?i)^([01yn]?|true|false|yes|no|on|off|null|none)$`)
 	smallValue    = regexp.MustCompile(`^(.{0,2}|\d{3})$`)
@@ -38,23 +39,20 @@ func escapeAll(command []string) (escaped []string) {
 // looksSecret is false for a switch such as RANDOM_ROOT_PASSWORD=1, and a number such as MAX_TOKENS=100. Logs hide a secret's value wherever it stands.
 func looksSecret(variable, value string) bool {
 	isPlain := switchValue.MatchString(value) || smallValue.MatchString(value) && !secretItself.MatchString(variable)
-	return secretName.MatchString(variable) && !aboutSecret.MatchString(variable) && !isPlain
+	return secretName.MatchString(plainWord.ReplaceAllString(variable, "")) && !aboutSecret.MatchString(variable) && !isPlain
 }
 
 // resolveVariables reads every service's, since one's password may be a part of another's value.
 func (p *project) resolveVariables() {
 	const shortest = 6 // a shorter value may stand in a text by chance
 	p.variables = map[string]types.Mapping{}
-	var public []string // a password such as postgres stands in other settings as a host or a dialect
-	for name, given := range p.Services {
-		repository, _, _ := strings.Cut(path.Base(given.Image), ":")
-		public = append(public, name, repository)
+	for name := range p.Services {
 		service, _ := p.withEnvFiles(name) // its conversion reports a failure
 		p.variables[name] = service.Environment.ToMapping()
 	}
 	for _, variables := range slices.AppendSeq([]types.Mapping{p.Environment}, maps.Values(p.variables)) {
 		for name, value := range variables {
-			if len(value) >= shortest && looksSecret(name, value) && !slices.Contains(public, value) {
+			if len(value) >= shortest && looksSecret(name, value) {
 				p.hidden = append(p.hidden, value)
 			}
 		}

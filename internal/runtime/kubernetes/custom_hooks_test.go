@@ -301,3 +301,53 @@ func TestWhatAnInstallLeftRunningHoldsUpNoUpgradeOrRemoval(t *testing.T) {
 		t.Errorf("got %v, after %v ran", err, o.ran)
 	}
 }
+
+func TestARollbackRunsEachOfItsJobsBesideASlowBackup(t *testing.T) {
+	chart := func(version string) []string {
+		return []string{settings("v: " + version), customHook("pre-upgrade", "", version), hook("dump", "pre-rollback", "slow: 'yes'"), hook("down", "pre-rollback", "helm.sh/hook-weight: '5'")}
+	}
+	o := operated{newFake(), t}
+	o.deploys(1, chart("one")...)
+	o.deploys(2, chart("two")...)
+	o.set(theHook, "InProgress", "status", "phase")
+	back := step{name: "back", generation: 3, manifests: chart("one")}.desired()
+	back.Deadline = time.Minute
+	checks := 0
+	slowDump := func() {
+		for ref := range o.objects {
+			if ref.Type() == kube.Job && strings.HasPrefix(ref.Name, "dump") {
+				checks++
+				o.set(ref, []any{map[string]any{"type": "Complete", "status": map[bool]string{true: "True", false: "False"}[checks > 2]}}, "status", "conditions")
+			}
+		}
+	}
+	if err := o.pursues(back, slowDump); err != nil || len(o.ran) != 2 {
+		t.Errorf("got %v after %v ran", err, o.ran)
+	}
+}
+
+func TestAnUpgradeThatDropsAnInstallsHookLeavesItWhileItWorks(t *testing.T) {
+	o := operated{newFake(), t}
+	o.deploys(1, settings("v: one"), customHook("post-install", "", "one"))
+	it := o.objects[theHook]
+	o.gives(it, "v1", "Pod", "import", kube.Object{"restartPolicy": "Never"})
+	if err := o.runs(step{generation: 2, manifests: []string{settings("v: two")}, good: true}); !o.has(it) {
+		t.Errorf("it is gone, and the upgrade got %v", err)
+	}
+}
+
+func TestARemovalWaitsForALastBackupThatSaysItIsReady(t *testing.T) {
+	o := operated{newFake(), t}
+	o.deploys(1, configMap("app"), customHook("post-install,pre-delete", "", "one"))
+	first, working := o.objects[theHook].UID(), kube.Object(nil)
+	err := o.runs(step{generation: 2}, func() {
+		if last := o.objects[theHook]; working == nil && last != nil && last.UID() != first {
+			working = last
+			o.gives(last, "v1", "Pod", "dump", kube.Object{"restartPolicy": "Never"})
+			o.set(theHook, []any{map[string]any{"type": "Ready", "status": "True"}}, "status", "conditions")
+		}
+	})
+	if err == nil || working == nil || !o.has(working) {
+		t.Errorf("the removal got %v, and its backup was %v", err, working.Ref())
+	}
+}

@@ -207,6 +207,9 @@ func (f *fake) control(object kube.Object) {
 	if ref.Type() == kube.Job && object["status"] == nil && object.Get("spec", "suspend") != true {
 		f.ran = append(f.ran, ref.Name)
 		object.Set([]any{kube.Object{"type": map[bool]string{true: "Failed", false: "Complete"}[broken], "status": "True"}}, "status", "conditions")
+		if object.Annotation("slow") != "" { // the test ends it
+			object.Set([]any{}, "status", "conditions")
+		}
 	}
 	if ref.Type() == kube.Definition {
 		object.Set([]any{kube.Object{"type": "Established", "status": "True"}}, "status", "conditions")

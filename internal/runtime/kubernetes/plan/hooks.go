@@ -78,6 +78,7 @@ func (p *planner) runHooks(event string) error {
 	}
 	if !change.isDone(event) && change.Failure == "" {
 		var err error
+		p.waited(customHooks) // so that it does not begin again after each Job
 		for i := 0; i < len(hooks) && err == nil; i++ {
 			err = p.runHook(hooks[i], event)
 		}
@@ -236,7 +237,7 @@ func (p *planner) awaitHooks(except ...kube.Ref) error {
 				err = p.discard(live, "a hook that is given up")
 			}
 		case isCustom(ref) && !p.want.isOrdinaryToo(ref.Object()):
-			if live, _ := p.own(ref); !isUnawaited(live) { // what serves it may be down, and a hook may be needed to mend that
+			if live, _ := p.own(ref); !isUnawaited(live) && !isStanding(live, p.inv) { // what serves it may be down, and a hook may be needed to mend that
 				err = p.awaitHook(live)
 			}
 			if hasOutwaited(p, err) {
@@ -262,7 +263,7 @@ func (p *planner) awaitHook(live kube.Object) error {
 	case p.Abandon:
 	case isOpenHook(live):
 		begun, err = p.hasBegun(live)
-	case isCustom(live.Ref()) && live.Annotation(runAnnotation) != "" && !live.Deleting() && !isStanding(live, p.inv):
+	case isCustom(live.Ref()) && live.Annotation(runAnnotation) != "" && !live.Deleting() && (!p.isRemoval() || !isStanding(live, p.inv)):
 		var work customWork
 		work, err = p.workOf(live)
 		begun = work.progress == kube.Working

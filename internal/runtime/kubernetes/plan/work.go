@@ -21,10 +21,11 @@ type customWork struct {
 
 // workOf goes by the workloads under a hook and, unless it may be a database, by its status.
 func (r *reader) workOf(hook kube.Object) (work customWork, _ error) {
+	saysReady := hook.Is("Ready") && !strings.HasSuffix(hook.Annotation(runAnnotation), preDelete) // a removal's is no server
 	workloads, err := r.workloadsUnder(hook)
 	for _, workload := range workloads {
 		if !kube.IsOver(workload) {
-			work.owned, work.serves = workload.Ref(), work.serves || (!kube.Ends(workload) || hook.Is("Ready")) && !isOneOff(hook)
+			work.owned, work.serves = workload.Ref(), work.serves || (!kube.Ends(workload) || saysReady) && !isOneOff(hook)
 		} else if work.progress != kube.Succeeded { // a failure may have been tried again
 			work.progress = kube.ProgressOf(workload)
 		}
@@ -81,10 +82,13 @@ func isStanding(live kube.Object, v *inventory) bool {
 	return isPast && !isOneOff(live) && !runsAround(live, upgrade)
 }
 
+// customHooks names the wait of one event's hooks for those at work.
+const customHooks = "custom hooks"
+
 // hasOutwaited reports whether a rollback has waited long enough for custom hooks, given what awaitHook said of one.
 // Its hooks are dropped when its patience ends, so they start beside a slow backup while there is time.
 func hasOutwaited(p *planner, wait error) bool {
-	return wait != nil && p.inv.Change.Event == rollback && p.waited("custom hooks") >= p.patience()/2
+	return wait != nil && p.inv.Change.Event == rollback && p.waited(customHooks) >= p.patience()/2
 }
 
 // noticeWait is how long an operator has to begin on a rollout's hook, before the next may start beside it.
