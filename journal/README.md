@@ -229,6 +229,7 @@ To learn the design, begin with [custody](custody-by-state.md), [scheduling](sch
 - [Proving a refactoring, and guarding the shape](hashes-and-shape.md)
 - [Where the time of a delivery goes](where-the-time-goes.md)
 - [The checks of 4.0](checks-of-4.0.md)
+- [The checks of 4.1](checks-of-4.1.md)
 - [The goals that were missed](goals.md)
 - [Reading every package](the-read.md)
 - [The measurements that the long manual held](measurements.md)

@@ -2,13 +2,31 @@
 
 Each row has the last figure, and links to its method. A goal that is not here was met, or was dropped with its feature.
 
+## 4.1
+
+These stand after the first stage on bugs. [The checks](checks-of-4.1.md) have the runs.
+
+| Goal | Result | What holds it |
+|---|---|---|
+| A site's newest dump survives a lost disk | The ground's copy is now safe from `discard`, and the manual's steps work. The restore still waits for a person | The ground has no way to send a crate back. Leaving the file untaken keeps it on the disk that is lost |
+| A restore goes on with one controller dead | [Built, and undone](bugs/restore-waits-for-a-dead-controller.md) | It loaded an older dump where the packer was no keeper |
+| Code returns with its Files after a lost disk | Not tried | The floor must give back the earlier Files |
+| The search finds no wrong history | 114 of 111,724, before the last change to groups | [The search](the-short-histories.md) lacks jobs, Files, waves and the crew. No sample ran beside 4.0, and the changes were not taken out one by one |
+| An urgent rollback is saved within 2 s at 10,000 sites | 1.0 to 2.7 s beside most commands, 4.7 s beside `apply`, and 8.7 s beside a hotfix. One run, on four busy cores | A wide urgent command is not overtaken, and two readings are still on the loop |
+| The seeds draw own artifacts, and check that a refused request saved nothing | Not built | Tests of the ledger and of three replicas do |
+| One function says what a change of keys does | Only who stays admitted, and only for `keys revoke` | No time |
+| 20,000 drawn histories of keys | 7,000 on earlier commits, and 120 on the last rule | No time |
+| 200 deploys of large apps leave every replica whole | Not run | No time |
+| Every open bug has a test that is expected to fail | About two in five have one | The rest were found by reading, seen once, need load, or came in the last minutes |
+| The manual has its dropped promises again, and the checkers' excuses are narrowed | One excuse is narrowed | No time |
+
 ## 4.0
 
 **Left out whole,** as the order of work allowed: a site of three that starts with one dead, and updating the machines themselves.
 
 | Goal | Result | What holds it |
 |---|---|---|
-| No known issue runs the wrong thing, breaks order or says what is false | None runs the wrong thing. [Three break order, and two say what is false](../README.md#known-issues) | The attempts: [the hook that was never sent](one-way-back.md), [the copied ticket](joining.md), and [three computers](bugs/one-computer-counted-as-two-keepers.md). The forecast's sampling needs level 4. The missing `data-lost` came too late to be traced |
+| No known issue runs the wrong thing, breaks order or says what is false | The list then counted none that runs the wrong thing, three that break order, and two that say what is false. It had filed several under the wrong kind | The attempts: [the hook that was never sent](one-way-back.md), [the copied ticket](joining.md), and [three computers](bugs/one-computer-counted-as-two-keepers.md). The forecast's sampling needs level 4. The missing `data-lost` came too late to be traced |
 | Fewer lines of rules in `ground/ledger` and `cluster` | Without tests, 13,844 became 14,315, and 28,904 became 30,614 | What serves 3.1 beside the new rules stays for one release. [Stamps](stamps.md) and [repeats](a-change-is-fixed.md) each took more lines than they replaced |
 | Every key can be replaced, and traffic keys change daily | [Not the root, and none by the calendar](rekeying.md#what-differs-from-the-plan-and-what-that-gives-up) | The root also signs passes and endorsements, and derives the API's authority. A daily key would give a thief no less |
 | A derived key is good only for a wiped node's upgrade | It is good for everything until it is revoked, and then for nothing | The ground would have to believe reports under a stolen key |
