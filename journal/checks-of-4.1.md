@@ -42,3 +42,11 @@ One fix was undone: [a restore that went on without a dead controller](bugs/rest
 - **The cases of the open bugs,** on ec6ab915, without `heavy` and `crowded`: 115 of 159 passed. More were fixed afterwards, and one fix was undone. Those that still fail are in `test/known`, or have a test in Go, or [can no longer be set up](only-4.0-beside.md).
 - **Seeds 1 to 500** pass on d3260ed7. No fresh seeds were drawn.
 - **The first rehearsal of CI** failed in four ways, all from fixes that met: two tables that lacked a new field, a test at exactly the new limit of secrets, and five seeds. A later run of the tests found that `regexp` had reached the shim. The load passed 150 in that rehearsal, and 100 at other times.
+
+### Seed 164273
+All 44 profiles ran once on d3260ed7, with `--jobs 13` on 32 cores, in 15 minutes, at a load of up to 140. They had 24,888 operations and 4,503 faults. **Two promises broke, so it is not clean.** The plants were not run. `released` took a fleet of 4.0 through the upgrade, back, the raise, and reinstalls from all four packages.
+
+| Profile | Broke |
+|---|---|
+| `crashes` | P5, `right-release`: a hook ran for a rollback whose release the rule could not name |
+| `disks` | P46, `history-true`, twice: a generation was shown running, and history says `replaced` |
