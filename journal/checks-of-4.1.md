@@ -44,9 +44,11 @@ One fix was undone: [a restore that went on without a dead controller](bugs/rest
 - **The first rehearsal of CI** failed in four ways, all from fixes that met: two tables that lacked a new field, a test at exactly the new limit of secrets, and five seeds. A later run of the tests found that `regexp` had reached the shim. The load passed 150 in that rehearsal, and 100 at other times.
 
 ### Seed 164273
-All 44 profiles ran once on d3260ed7, with `--jobs 13` on 32 cores, in 15 minutes, at a load of up to 140. They had 24,888 operations and 4,503 faults. **Two promises broke, so it is not clean.** The plants were not run. `released` took a fleet of 4.0 through the upgrade, back, the raise, and reinstalls from all four packages.
+All 44 profiles ran once on d3260ed7, with `--jobs 13` on 32 cores, in 15 minutes, at a load of up to 140. They had 24,888 operations and 4,503 faults. 141 promises held, 43 are left to tests, and **two broke, so it is not clean.** `released` took a fleet of 4.0 through the upgrade, back, the raise, and reinstalls from all four packages.
 
-| Profile | Broke |
-|---|---|
-| `crashes` | P5, `right-release`: a hook ran for a rollback whose release the rule could not name |
-| `disks` | P46, `history-true`, twice: a generation was shown running, and history says `replaced` |
+| Profile | Broke | Who is wrong |
+|---|---|---|
+| `crashes` | P5, `right-release` | The rule. A rollback named a deploy that had never run, and was superseded. The next rollback undid what had superseded it, and rightly ran that deploy. The rule knew only of releases that had run |
+| `disks` | P46, `history-true`, twice | The rule. A rollback to a deploy that never passed has a probation, and is `replaced` if that is cut short. The rule allowed that only of a deploy |
+
+A second reader agreed from the records and the manual, found both new cases too wide, narrowed them, and added two plants for each. The two records then passed, and the 76 plants that they can bear were caught. The run was not played again, and no further reader saw the narrowed rules.
