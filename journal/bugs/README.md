@@ -260,6 +260,7 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [An outage under a reset clock raised no alert](outage-under-a-reset-clock.md)
 
 ## Delivery and links
+- [A plan's `#repeat-every` was misread, so contacts opened at the wrong times](marks-of-a-plan-are-misread.md)
 - [A standby to another hub never rested, and a failed one lost its proxy](a-standby-saw-only-its-own-hub.md)
 - [A link that returned to the plan carried nothing](link-that-returns-to-the-plan-stays-closed.md)
 - [A piece that was lost with its leader waited up to an hour](piece-lost-with-its-leader.md)
@@ -736,6 +737,7 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A chart's variable shadowed a secret, and pods got the wrong image or none](kubernetes-chart-is-not-adapted.md)
 
 ## Keys, secrets and access
+- [A ticket or a `ca.pem` that Windows or a mail program had saved was refused](ticket-from-a-mail-is-refused.md)
 - [An app could get more than its own rights](app-gains-rights.md)
 - [Apps that share a user can signal each other, and change each other's modes](apps-that-share-a-user.md)
 - [A secret from two deploys ago was not masked](former-secrets.md)

@@ -10,7 +10,7 @@ import (
 // and all the others stay. So a request for time can be cut down to what was granted, and no pass is cancelled by that.
 const AddsMark = "#adds-only"
 
-func hasAddsMark(text []byte) bool { return bytes.Contains(text, []byte(AddsMark)) }
+func hasAddsMark(marks []byte) bool { return bytes.Contains(marks, []byte(AddsMark)) }
 
 // OnlyAdds reports whether the plan is a file with the AddsMark.
 func (p *Plan) OnlyAdds() bool { return p.adds }

@@ -20,7 +20,7 @@ type Copy struct {
 // copyTime is unlike a contact's, so that a search which deletes a pass by its time spares the mark.
 const copyTime = "20060102T150405Z"
 
-var copyMark = regexp.MustCompile(`#copy until (\d{8}T\d{6}Z)((?: \d+>\d+)*)`)
+var copyMark = regexp.MustCompile(`#copy until (\d{8}t\d{6}z)((?: \d+>\d+)*)`)
 
 // mostMarked keeps a mark within the line that a header may take.
 const mostMarked = 128
@@ -53,9 +53,9 @@ func (c Copy) mark() (text string) {
 	return text
 }
 
-func readCopy(text []byte) (c Copy, err error) {
-	for _, mark := range copyMark.FindAllSubmatch(text, -1) {
-		until, err := time.Parse(copyTime, string(mark[1]))
+func readCopy(marks []byte) (c Copy, err error) {
+	for _, mark := range copyMark.FindAllSubmatch(marks, -1) {
+		until, err := time.Parse(copyTime, strings.ToUpper(string(mark[1])))
 		if err != nil {
 			return Copy{}, fmt.Errorf("the mark of a copy has no valid time in %q", mark[1])
 		}

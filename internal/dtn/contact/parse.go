@@ -104,12 +104,13 @@ func parse(sites map[string]Node, name string, data []byte, epoch *origin) (*Pla
 	if mistake != nil {
 		return nil, mistake
 	}
-	adds := hasAddsMark(text)
+	marks := marksIn(text)
+	adds := hasAddsMark(marks)
 	if len(contacts) == 0 && !adds {
 		return nil, &ParseError{Cause: ErrNoContacts}
 	}
 
-	period, err := readPeriod(text)
+	period, err := readPeriod(marks)
 	if err != nil {
 		return nil, &ParseError{Cause: err}
 	}
@@ -122,7 +123,7 @@ func parse(sites map[string]Node, name string, data []byte, epoch *origin) (*Pla
 		return nil, &ParseError{Line: lineOf(err, contacts), Cause: err}
 	}
 	plan.adds = adds
-	if plan.copied, err = readCopy(text); err != nil {
+	if plan.copied, err = readCopy(marks); err != nil {
 		return nil, &ParseError{Cause: err}
 	}
 	return plan, nil

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -14,13 +15,18 @@ const RepeatMark = "#repeat-every"
 // LeastPeriod keeps the contacts of a month few enough to be compared.
 const LeastPeriod = time.Hour
 
-var repeatMark = regexp.MustCompile(RepeatMark + `[ \t]*([^\s,;"]*)`)
+var (
+	// repeatMark has all that follows the mark, which is the period and then a remark. The period may have spaces, as in 24h 39m.
+	repeatMark = regexp.MustCompile(RepeatMark + `[ \t]*((\S*(?:[ \t]+\d\S*)*)(.*))`)
+	// moreTime finds a remark that may be meant as a part of the period, as in 24h and 39m.
+	moreTime = regexp.MustCompile(`^\s*(?:[-+&]|and|plus)\s*\d`)
+)
 
-// readPeriod is zero for a file with no RepeatMark.
-func readPeriod(text []byte) (period time.Duration, err error) {
-	for _, mark := range repeatMark.FindAllSubmatch(text, -1) {
-		read, err := time.ParseDuration(string(mark[1]))
-		if err != nil || read < LeastPeriod {
+// readPeriod is zero if a file's marks have no RepeatMark.
+func readPeriod(marks []byte) (period time.Duration, err error) {
+	for _, mark := range repeatMark.FindAllSubmatch(marks, -1) {
+		read, err := time.ParseDuration(strings.Join(strings.Fields(string(mark[2])), ""))
+		if err != nil || read < LeastPeriod || moreTime.Match(mark[3]) {
 			return 0, fmt.Errorf("%s needs a duration of an hour or more, such as 24h or 168h, and has %.40q", RepeatMark, mark[1])
 		}
 		if period != 0 && read != period {
@@ -28,7 +34,7 @@ func readPeriod(text []byte) (period time.Duration, err error) {
 		}
 		period = read
 	}
-	if period != 0 && hasAddsMark(text) {
+	if period != 0 && hasAddsMark(marks) {
 		return 0, fmt.Errorf("a file that is marked %s cannot repeat", AddsMark)
 	}
 	return period, nil

@@ -10,6 +10,7 @@ import (
 
 	"lodestar/internal/content/digest"
 	"lodestar/internal/dtn/contact"
+	"lodestar/internal/platform/certs"
 	"lodestar/internal/platform/disk/files"
 	"lodestar/internal/platform/exit"
 	"lodestar/internal/protocol/keys"
@@ -127,7 +128,7 @@ func (a pemFile[T]) read(dir string) (value T, err error) {
 	if err != nil {
 		return value, exit.BadInput.Wrap(err)
 	}
-	switch block, _ := pem.Decode(text); {
+	switch block, _ := pem.Decode(certs.PlainPEM(text)); {
 	case block == nil || block.Type != a.label:
 		return value, exit.BadInput.Errorf("%s is not the file that lodestar wrote", path)
 	case block.Headers["Format"] != pemFormat && block.Headers["Format"] != foundingFormat:

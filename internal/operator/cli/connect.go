@@ -80,7 +80,7 @@ func resolveCredentials(cmd *cobra.Command) (credentials, error) {
 		if err != nil {
 			return resolved, exit.BadInput.Errorf("reading the certificate authority: %w", err)
 		}
-		resolved.CACert = string(pem)
+		resolved.CACert = string(certs.PlainPEM(pem))
 	}
 	if resolved.Token == "" && saved.reaches(resolved) {
 		resolved.Token = saved.Token

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/crypto/ssh/agent"
 
 	"lodestar/internal/node/config"
+	"lodestar/internal/platform/certs"
 	"lodestar/internal/platform/exit"
 	"lodestar/internal/protocol/keys"
 	"lodestar/internal/protocol/signing"
@@ -58,11 +59,12 @@ func (k signingKey) open() (openKey, error) {
 	if err != nil {
 		return openKey{}, exit.BadInput.Errorf("the signing key: %w", err)
 	}
+	text = certs.PlainPEM(text)
 	if bytes.Contains(text, []byte("BEGIN LODESTAR")) {
 		authority, err := config.ReadAuthority(k.path())
 		return openKey{authority.Signer(), io.NopCloser(nil), &authority}, err
 	}
-	private, err := ssh.ParsePrivateKey(bytes.TrimPrefix(text, []byte("\ufeff")))
+	private, err := ssh.ParsePrivateKey(text)
 	if err == nil {
 		return openKey{Signer: private, Closer: io.NopCloser(nil)}, nil
 	}

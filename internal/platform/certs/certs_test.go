@@ -140,7 +140,6 @@ func TestABadPairIsNamedOnceAndTheLastGoodOneStays(t *testing.T) {
 		"chain.pem has no CERTIFICATE, only P": {next.pkcs8(), chain},
 		"only CERTIFICATE REQUEST":             {block("CERTIFICATE REQUEST", next.Raw), next.pkcs8()},
 		"chain.pem is not in PEM":              {string(next.Raw), next.pkcs8()},
-		"chain.pem is in UTF-16":               {"\xff\xfe-\x00", next.pkcs8()},
 		"key.pem has a passphrase":             {chain, block("ENCRYPTED PRIVATE KEY", []byte{1})},
 		"certificate 2 of chain.pem":           {next.pem() + block("CERTIFICATE", []byte{1}), next.pkcs8()},
 		"expired at 2001":                      {expired.pem(), expired.pkcs8()},

@@ -21,7 +21,7 @@ var nameConstraints = asn1.ObjectIdentifier{2, 5, 29, 30}
 
 // AreFleets reports whether some authorities, in PEM, are all a fleet's own. Only its ground then has a certificate of theirs.
 func AreFleets(authorities []byte) (all bool) {
-	for block, rest := pem.Decode(authorities); block != nil; block, rest = pem.Decode(rest) {
+	for block, rest := pem.Decode(PlainPEM(authorities)); block != nil; block, rest = pem.Decode(rest) {
 		if authority, err := x509.ParseCertificate(block.Bytes); err == nil {
 			if !strings.HasPrefix(authority.Subject.CommonName, IssuerPrefix) {
 				return false
@@ -37,7 +37,7 @@ func AreFleets(authorities []byte) (all bool) {
 // The limit on the names of a fleet's own is for browsers, which would believe it about any site. This
 // client asks it only about the ground, and lifts the limit, so that it can follow a replica that moves.
 func Trust(client *tls.Config, authorities []byte) error {
-	for block, rest := pem.Decode(authorities); block != nil; block, rest = pem.Decode(rest) {
+	for block, rest := pem.Decode(PlainPEM(authorities)); block != nil; block, rest = pem.Decode(rest) {
 		authority, err := x509.ParseCertificate(block.Bytes)
 		if err != nil {
 			continue // a bundle may hold other things

@@ -81,8 +81,7 @@ func parsePair(chain, key File) (*tls.Certificate, error) {
 
 // blocks lists those whose type ends in kind. There is at least one.
 func (f File) blocks(kind string) (found []*pem.Block, err error) {
-	// Editors add byte order marks, and `cat` joins files that lack their last line break.
-	text := []byte(strings.NewReplacer("\ufeff", "", "-----BEGIN ", "\n-----BEGIN ").Replace(string(f.Text)))
+	text := PlainPEM(f.Text)
 	var types []string
 	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
 		types = append(types, block.Type)
@@ -93,8 +92,6 @@ func (f File) blocks(kind string) (found []*pem.Block, err error) {
 	switch begun := bytes.Count(text, []byte("-----BEGIN ")); {
 	case len(bytes.TrimSpace(text)) == 0:
 		err = errors.New("is empty")
-	case bytes.HasPrefix(text, []byte("\xff\xfe")), bytes.HasPrefix(text, []byte("\xfe\xff")):
-		err = errors.New("is in UTF-16; save it as UTF-8")
 	case begun == 0:
 		err = errors.New("is not in PEM; convert DER with `openssl x509 -inform der` or `openssl pkey -inform der`, and a .pfx or .p12 with `openssl pkcs12 -nodes`")
 	case begun > len(types):
