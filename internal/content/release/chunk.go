@@ -30,6 +30,9 @@ type Chunk struct {
 // ChunkOf names data.
 func ChunkOf(data []byte) Chunk { return Chunk{Sum: digest.Of(data), Size: uint32(len(data))} }
 
+// Is reports whether data is the chunk's.
+func (c Chunk) Is(data []byte) bool { return ChunkOf(data) == c }
+
 // ErrMissing is what a Source wraps for a chunk that is absent or damaged.
 var ErrMissing = errors.New("a chunk is missing or damaged")
 

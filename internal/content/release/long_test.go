@@ -31,7 +31,7 @@ func TestPathsAtTheLimitAreInstalledUnderAnyDirectory(t *testing.T) {
 	if err := release.Write(t.Context(), dir, m, &source); err != nil {
 		t.Fatal(err)
 	}
-	if extra, err := release.Verify(t.Context(), dir, m); err != nil || len(extra) > 0 {
+	if extra, err := release.Verify(t.Context(), dir, m, release.Chunk.Is); err != nil || len(extra) > 0 {
 		t.Fatalf("%d extra names: %.200v", len(extra), err)
 	}
 	if err := release.Remove(dir); err != nil {

@@ -235,11 +235,11 @@ func TestVerifyFindsEveryDifference(t *testing.T) {
 	} {
 		dir, m := unpacked(t, tarOf(sample...))
 		ok(t, os.MkdirAll(dir+"/bin/cache/deep", 0o700))
-		if extra, err := Verify(t.Context(), dir, m); err != nil || !slices.Equal(extra, []string{"bin/cache"}) {
+		if extra, err := Verify(t.Context(), dir, m, Chunk.Is); err != nil || !slices.Equal(extra, []string{"bin/cache"}) {
 			t.Fatalf("before the harm: %v, %v", extra, err)
 		}
 		ok(t, harm(dir))
-		if _, err := Verify(t.Context(), dir, m); err == nil {
+		if _, err := Verify(t.Context(), dir, m, Chunk.Is); err == nil {
 			t.Errorf("a changed %s passed", name)
 		}
 	}

@@ -93,7 +93,7 @@ func TestZerosTakeNoRoom(t *testing.T) {
 	dir, m := unpacked(t, tarOf(regular("image", image), regular("small", make([]byte, 10))))
 	var stat syscall.Stat_t
 	ok(t, syscall.Stat(filepath.Join(dir, "image"), &stat))
-	if _, err := Verify(t.Context(), dir, m); err != nil || stat.Blocks*512 > 1<<20 {
+	if _, err := Verify(t.Context(), dir, m, Chunk.Is); err != nil || stat.Blocks*512 > 1<<20 {
 		t.Errorf("it takes %d blocks: %v", stat.Blocks, err)
 	}
 }

@@ -21,14 +21,14 @@ import (
 var ErrLinked = errors.New("a file is linked from outside its release")
 
 // Verify reads every byte in dir, and says how it differs from a release, if it does.
-// Names that the release lacks are returned apart, since a running app may add some.
-func Verify(ctx context.Context, dir string, m *Manifest) (extra []string, err error) {
+// matches says whether bytes are a chunk's. Names that the release lacks are returned apart, since a running app may add some.
+func Verify(ctx context.Context, dir string, m *Manifest, matches func(Chunk, []byte) bool) (extra []string, err error) {
 	root, err := os.OpenRoot(dir)
 	if err != nil {
 		return nil, err
 	}
 	defer root.Close()
-	v := &verifier{m: m, root: root, links: map[string]uint64{}}
+	v := &verifier{m: m, root: root, matches: matches, links: map[string]uint64{}}
 	for _, entry := range m.entries {
 		if entry.Kind == HardLink {
 			v.links[entry.Link]++
@@ -52,8 +52,9 @@ func Verify(ctx context.Context, dir string, m *Manifest) (extra []string, err e
 }
 
 type verifier struct {
-	m    *Manifest
-	root *os.Root
+	m       *Manifest
+	root    *os.Root
+	matches func(Chunk, []byte) bool
 	// links counts the hard links to each file that has any.
 	links  map[string]uint64
 	linked atomic.Bool
@@ -129,7 +130,7 @@ func (v *verifier) read(c *folder, entry *Entry, s span, buf []byte) error {
 	for _, chunk := range s.chunks {
 		if err := readAt(file, buf[:chunk.Size], s.offset); err != nil && !errors.Is(err, io.EOF) {
 			return err
-		} else if err != nil || ChunkOf(buf[:chunk.Size]) != chunk {
+		} else if err != nil || !v.matches(chunk, buf[:chunk.Size]) {
 			return v.differs(entry, fmt.Sprintf(" near byte %d", s.offset))
 		}
 		s.offset += int64(chunk.Size)

@@ -30,3 +30,25 @@ func TestAScrubFindsBytesThatWentWrongBeforeTheyWerePut(t *testing.T) {
 		t.Fatalf("a read after the scrub gave %v", err)
 	}
 }
+
+func TestOnlyAChunksOwnBytesMatchIt(t *testing.T) {
+	right, wrong := noise(1)[:release.MinChunk], noise(2)[:release.MinChunk]
+	chunk := release.ChunkOf(right)
+	for name, stored := range map[string]struct {
+		bytes []byte
+		noted bool
+	}{"it is absent": {}, "it was put": {right, false}, "it was noted": {right, true}, "it went wrong before its put": {wrong, false}, "it went wrong after its hash": {wrong, true}} {
+		s := open(t, t.TempDir())
+		if stored.bytes != nil {
+			ok(t, s.Put(chunk, stored.bytes))
+		}
+		if stored.noted {
+			s.Proofs.Note(chunk, release.QuickSumOf(right))
+		}
+		for range 2 {
+			if s.Proofs.Matches(chunk, wrong) || s.Proofs.Matches(chunk, right[1:]) || !s.Proofs.Matches(chunk, right) {
+				t.Errorf("%s: other bytes match, or its own do not", name)
+			}
+		}
+	}
+}

@@ -28,6 +28,7 @@ import (
 // Its locks are taken in the order in which they are declared.
 type Store struct {
 	Unfinished Unfinished
+	Proofs     Proofs
 
 	packDir, manifestDir string
 	// damaged is told that a chunk or manifest was found bad, or good again.
@@ -75,6 +76,8 @@ type place struct {
 	offset, size uint32
 	used         uint32
 	flaw         flaw
+	// proven is set if quick came from Proofs.Note.
+	proven bool
 	// quick is zero until the chunk has been put or read by this process.
 	quick release.QuickSum
 }
@@ -98,6 +101,7 @@ func Open(dir string, damaged func()) (*Store, error) {
 		releases: map[digest.Sum]*holding{}, holds: map[digest.Sum]int{}, lastHeld: map[digest.Sum]Moment{},
 		manifests: map[digest.Sum]weak.Pointer[release.Manifest]{},
 	}
+	s.Proofs = Proofs{s}
 	s.backlog = backlog{pacer: pace.New(), shrank: sync.NewCond(&s.writing)}
 	if err := files.CheckFormat(dir, 1); err != nil {
 		return nil, err
@@ -253,12 +257,13 @@ func (s *Store) read(buf []byte, chunk release.Chunk, thorough bool) ([]byte, er
 	if at.pack != nil && at.size == chunk.Size {
 		grown := slices.Grow(buf, int(chunk.Size))[:len(buf)+int(chunk.Size)]
 		data := grown[len(buf):]
-		switch _, err := at.pack.file.ReadAt(data, int64(at.offset)+int64(headerSize)); {
-		case err == nil && !thorough && at.flaw == sound && at.quick == release.QuickSumOf(data):
+		_, err := at.pack.file.ReadAt(data, int64(at.offset)+int64(headerSize))
+		switch quick := release.QuickSumOf(data); {
+		case err == nil && !thorough && at.flaw == sound && at.quick == quick:
 			return grown, nil
 		case err == nil && release.ChunkOf(data) == chunk:
 			s.setFlaw(chunk, at, sound)
-			s.setQuick(chunk, release.QuickSumOf(data))
+			s.Proofs.Note(chunk, quick)
 			return grown, nil
 		case err == nil || errors.Is(err, io.EOF):
 			s.setFlaw(chunk, at, corrupt)
@@ -267,15 +272,6 @@ func (s *Store) read(buf []byte, chunk release.Chunk, thorough bool) ([]byte, er
 		}
 	}
 	return buf, fmt.Errorf("%w: %s", release.ErrMissing, chunk.Sum)
-}
-
-func (s *Store) setQuick(chunk release.Chunk, quick release.QuickSum) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if at, ok := s.chunks[chunk.Sum]; ok {
-		at.quick = quick
-		s.chunks[chunk.Sum] = at
-	}
 }
 
 // setFlaw does nothing if the chunk has moved since it was read.

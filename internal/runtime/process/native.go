@@ -114,7 +114,7 @@ func (n *native) derive(app string, id digest.Sum, dir string, runAs account) {
 
 // install lays out a release that no other user can enter.
 func (n *native) install(id digest.Sum, dir string, runAs account) error {
-	if err := n.Tree.Check(dir, func() error { return n.config.Install(id, dir, runAs.uid, runAs.gid) }); err != nil || runAs == agentsOwn {
+	if err := n.CheckQuickly(dir, func() error { return n.config.Install(id, dir, runAs.uid, runAs.gid) }); err != nil || runAs == agentsOwn {
 		return err
 	}
 	return openTo(dir, runAs)

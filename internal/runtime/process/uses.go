@@ -35,7 +35,7 @@ func (n *native) installUsed(app string, id digest.Sum, dir string) error {
 	if _, err := os.Lstat(filepath.Join(dir, usedDir)); err != nil {
 		kept, keptDir = n.likeUsed(app, id)
 	}
-	return n.Tree.Check(dir, func() error {
+	return n.CheckQuickly(dir, func() error {
 		if err := errors.Join(os.MkdirAll(dir, 0o700), n.config.Share(id, filepath.Join(dir, usedDir), kept, keptDir)); err != nil || runAs == agentsOwn || isOpenTo(dir, runAs) {
 			return err
 		}

@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// A full check compares every byte with its release. Once one has passed, a quicker sum of the same bytes stands for it.
+// A full check compares every byte with its release. Once a slow one has passed, a quicker sum of the same bytes stands for it.
 // Each start has a reading of its own, since a disk's own fault changes no ctime, and nothing shows that a page has been read in again.
 const (
 	// readingLife is how long, in wall time, it is enough that no ctime has changed since the bytes were read.
@@ -50,15 +50,22 @@ type seal struct {
 
 // Check calls full, unless that has passed for a release's directory, or one of its Parts, and nothing has
 // changed there since it began. So a full that mends anything has to pass once more. It is called off the loop.
-func (s *Tree) Check(dir string, full func() error) error {
-	s.seals.mu.Lock()
-	if s.seals.byDir[dir] == nil {
-		s.seals.byDir[dir] = &seal{}
+func (s *Tree) Check(dir string, full func() error) error { return s.seals.check(dir, full, true) }
+
+// CheckQuickly is Check for a full that is as quick as a sum of the bytes, and so is every reading.
+func (s *Tree) CheckQuickly(dir string, full func() error) error {
+	return s.seals.check(dir, full, false)
+}
+
+func (s *seals) check(dir string, full func() error, sums bool) error {
+	s.mu.Lock()
+	if s.byDir[dir] == nil {
+		s.byDir[dir] = &seal{}
 	}
-	current := s.seals.byDir[dir]
+	current := s.byDir[dir]
 	old := *current
-	byModes, privileged := s.seals.users[use{dir, ByModes}] > 0, s.seals.users[use{dir, Privileged}] > 0
-	s.seals.mu.Unlock()
+	byModes, privileged := s.users[use{dir, ByModes}] > 0, s.users[use{dir, Privileged}] > 0
+	s.mu.Unlock()
 
 	found, _, unstamped := stampOf(dir, false)
 	// A process that has mapped a file for writing can change it with no new ctime.
@@ -66,23 +73,27 @@ func (s *Tree) Check(dir string, full func() error) error {
 	if sealable && old.stamp == found && time.Since(old.read) < readingLife {
 		return nil
 	}
-	s.seals.set(current, seal{})
+	s.set(current, seal{})
 	if !sealable {
 		return full()
 	}
 	if old.stamp != found {
 		time.Sleep(clockTick)
 	}
-	_, contents, unread := stampOf(dir, true)
-	if unread != nil {
-		return full()
+	var contents uint64
+	if sums {
+		var unread error
+		_, contents, unread = stampOf(dir, true)
+		if unread != nil {
+			return full()
+		}
 	}
-	if old.stamp != found || old.contents != contents {
+	if !sums || old.stamp != found || old.contents != contents {
 		if err := full(); err != nil {
 			return err
 		}
 	}
-	s.seals.set(current, seal{found, contents, time.Now()})
+	s.set(current, seal{found, contents, time.Now()})
 	return nil
 }
 

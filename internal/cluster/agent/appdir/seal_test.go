@@ -169,3 +169,27 @@ func TestBytesThatAreFoundAgainNeedNoFullCheck(t *testing.T) {
 		}
 	})
 }
+
+func TestAQuickCheckIsTheOnlyReadingAndEachStartHasOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, readings := newSealed(t), 0
+		s.Forget(s.dir)
+		for i, before := range []func(){
+			func() {},
+			func() { time.Sleep(readingLife) },
+			func() { s.Use(s.dir, ByModes)() },
+			func() { s.do(os.Chmod(s.dir+"/top", 0o444)) },
+		} {
+			before()
+			for range 2 {
+				s.do(s.CheckQuickly(s.dir, func() error {
+					readings++
+					return nil
+				}))
+			}
+			if readings != i+1 {
+				t.Fatalf("step %d: %d readings", i, readings)
+			}
+		}
+	})
+}

@@ -237,6 +237,7 @@ func (d *Depot) pullBatch(ctx context.Context, source *chunkSource, id digest.Su
 		if err := d.store.Put(chunk, data); err != nil {
 			return storeError{err}
 		}
+		d.store.Proofs.Note(chunk, buffers.quick)
 	}
 	if asked == mayPack {
 		d.paces.note(source.peer, bytes, time.Since(began))

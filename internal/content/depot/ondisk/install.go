@@ -39,7 +39,7 @@ func (d *Depot) Install(id digest.Sum, dir string, uid, gid int) error {
 
 func (d *Depot) makeExact(id digest.Sum, dir string, m *release.Manifest) error {
 	// A check is never paused, since a replica may be down until it ends.
-	extra, err := release.Verify(d.ctx, dir, m)
+	extra, err := release.Verify(d.ctx, dir, m, d.store.Proofs.Matches)
 	linked := errors.Is(err, release.ErrLinked)
 	if err != nil && !linked || removeAll(dir, extra) != nil {
 		if _, absent := os.Lstat(dir); absent == nil { // the same wrong bytes must not be written twice

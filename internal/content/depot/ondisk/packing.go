@@ -54,10 +54,14 @@ func (r record) packed(buf []byte) record {
 }
 
 // buffers hold one chunk in either form.
-type buffers struct{ plain, packed []byte }
+type buffers struct {
+	plain, packed []byte
+	// quick was taken of the last chunk that was read, before its hash.
+	quick release.QuickSum
+}
 
 var bufferPool = sync.Pool{New: func() any {
-	return &buffers{make([]byte, 1+release.MaxChunk), make([]byte, packedHeader+s2.MaxEncodedLen(release.MaxChunk))}
+	return &buffers{plain: make([]byte, 1+release.MaxChunk), packed: make([]byte, packedHeader+s2.MaxEncodedLen(release.MaxChunk))}
 }}
 
 // recordOf answers for a chunk. r is the record in which it came, or nil.
@@ -89,6 +93,7 @@ func (b *buffers) read(in *bufio.Reader, chunk release.Chunk) (r record, data []
 	} else {
 		r, err = b.unpack(in, data)
 	}
+	b.quick = release.QuickSumOf(data)
 	if err == nil && release.ChunkOf(data) != chunk {
 		err = errWrongChunk
 	}
