@@ -30,14 +30,14 @@ func (g *Ground) inspect(submit ledger.Submit, id digest.Sum, done func(ledger.S
 	var foreign spec.Architectures
 	var hasClaims bool
 	var chart inspect.Chart
-	var notes []string
+	var notes, declared []string
 	var unfitHotfix *api.Error
 	hotfixed := g.hotfixedReleases(submit)
 	// New settings for a release that the app has must not wait for a better artifact.
 	app := g.ledger.App(submit.Submission.App)
 	isNew := app == nil || !g.ledger.Keeps(app, id)
 	g.loop.Go(func() {
-		unfitHotfix = g.checkHotfixed(hotfixed)
+		declared, unfitHotfix = g.checkHotfixed(hotfixed)
 		manifest, source, err := g.config.Open(id)
 		chunks := &watchedSource{Source: source}
 		unread = err
@@ -68,7 +68,7 @@ func (g *Ground) inspect(submit ledger.Submit, id digest.Sum, done func(ledger.S
 			done(submit, api.Errorf(api.Unavailable, "reading release %s: %v", id.Short(), unread))
 			return
 		}
-		submit.Refused = cmp.Or(submit.Refused, unfitHotfix)
+		submit.Refused, submit.Declared = cmp.Or(submit.Refused, unfitHotfix), declared
 		if fault != nil {
 			submit.Refused = api.Errorf(api.Invalid, "%s", api.Excerpt(fmt.Sprintf("release %s: %v", id.Short(), fault)))
 		}

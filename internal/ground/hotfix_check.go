@@ -1,7 +1,9 @@
 package ground
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 
 	"lodestar/api"
 	"lodestar/internal/content/digest"
@@ -19,9 +21,11 @@ type hotfixed struct {
 	release, next digest.Sum
 	old, settings spec.App
 	secrets       []string
-	// ofCode is set if the fix brings a release, which is inspected by itself.
-	ofCode bool
+	// own is the release that the fix brings, if any, which is inspected by itself.
+	own digest.Sum
 }
+
+func (h hotfixed) ofCode() bool { return !h.own.IsZero() }
 
 // hotfixedReleases lists what a deploy's hotfix would be put on, for each target that runs anything.
 func (g *Ground) hotfixedReleases(submit ledger.Submit) (all []hotfixed) {
@@ -35,8 +39,7 @@ func (g *Ground) hotfixedReleases(submit ledger.Submit) (all []hotfixed) {
 		if own, has := submit.Specs[cluster]; has {
 			fix.settings = own
 		}
-		fix.next = submission.ReleaseFor(cluster)
-		fix.ofCode = !submission.Hotfix.ReleaseFor(cluster).IsZero()
+		fix.next, fix.own = submission.ReleaseFor(cluster), submission.Hotfix.ReleaseFor(cluster)
 		fix.release, fix.old = g.ledger.Running(cluster, submission.App)
 		if !fix.release.IsZero() {
 			all = append(all, fix)
@@ -46,19 +49,23 @@ func (g *Ground) hotfixedReleases(submit ledger.Submit) (all []hotfixed) {
 }
 
 // checkHotfixed refuses what a deploy of those settings and that release would be refused for. It is called off the loop.
-func (g *Ground) checkHotfixed(all []hotfixed) *api.Error {
+// It also gives ledger.Submit.Declared.
+func (g *Ground) checkHotfixed(all []hotfixed) (declared []string, _ *api.Error) {
 	checked, opened := map[digest.Sum]bool{}, map[string]bool{}
-	declared := declaredVolumes(g.config)
+	imageOf := imageReader(g.config)
+	declared = onlyDeclared(all, imageOf)
 	for _, fix := range all {
+		file := fix.settings
+		fix.settings = file.WithoutVolumes(declared)
 		app, fits := fix.settings.Onto(fix.old)
-		key := digest.Of(wire.Encode([]any{fix.release, fix.next, fix.level, fix.old, fix.settings, fix.secrets}))
+		key := digest.Of(wire.Encode([]any{fix.release, fix.own, fix.next, fix.level, fix.old, fix.settings, fix.secrets}))
 		if !fits || checked[key] {
 			continue
 		}
 		checked[key] = true
 		err := spec.CheckOnto(fix.settings, fix.old, fix.secrets)
-		if err == nil && app.Stateful && app.Runtime == spec.Container && !fix.ofCode {
-			err = spec.CheckStores(fix.settings, declared(fix.next), fix.old, declared(fix.release))
+		if err == nil && app.Stateful {
+			err = spec.CheckStores(file, fix.old, fix.images(imageOf))
 		}
 		if err == nil {
 			err = checkSplicesVolumes(fix)
@@ -70,20 +77,41 @@ func (g *Ground) checkHotfixed(all []hotfixed) *api.Error {
 			}
 		}
 		if err != nil {
-			return api.Errorf(api.Invalid, "the hotfix, on release %s, which %s runs: %v; change the file, or deploy with no hotfix", fix.release.Short(), fix.cluster, err)
+			return nil, api.Errorf(api.Invalid, "the hotfix, on release %s, which %s runs: %v; change the file, or deploy with no hotfix", fix.release.Short(), fix.cluster, err)
 		}
 	}
-	return nil
+	return declared, nil
 }
 
-// declaredVolumes gives those of a release's image, which it reads once. One that cannot be read has none.
-func declaredVolumes(config Config) func(digest.Sum) []string {
-	known := map[digest.Sum][]string{}
-	return func(id digest.Sum) []string {
+// onlyDeclared lists the volumes of the deploy's file that each running release has from its image, and not from its own file.
+func onlyDeclared(all []hotfixed, imageOf func(digest.Sum) spec.Image) (paths []string) {
+	for i, fix := range all {
+		if i == 0 {
+			paths = spec.OwnVolumes(fix.settings)
+		}
+		paths = slices.DeleteFunc(paths, func(path string) bool {
+			return slices.Contains(spec.OwnVolumes(fix.old), path) || !slices.Contains(imageOf(fix.release).Volumes, path)
+		})
+	}
+	return paths
+}
+
+func (h hotfixed) images(imageOf func(digest.Sum) spec.Image) spec.Images {
+	first := cmp.Or(h.own, h.release)
+	if h.old.Runtime != spec.Container {
+		return spec.Images{FirstIsNext: first == h.next}
+	}
+	return spec.Images{Old: imageOf(h.release), First: imageOf(first), Next: imageOf(h.next), FirstIsNext: first == h.next}
+}
+
+// imageReader reads each release's image once. One that cannot be read says nothing.
+func imageReader(config Config) func(digest.Sum) spec.Image {
+	known := map[digest.Sum]spec.Image{}
+	return func(id digest.Sum) spec.Image {
 		if _, isKnown := known[id]; !isKnown && config.Open != nil {
-			known[id] = nil
+			known[id] = spec.Image{}
 			if manifest, chunks, unread := config.Open(id); unread == nil {
-				known[id] = inspect.Volumes(manifest, chunks)
+				known[id] = inspect.Image(manifest, chunks)
 			}
 		}
 		return known[id]
@@ -94,5 +122,5 @@ func declaredVolumes(config Config) func(digest.Sum) []string {
 func (h hotfixed) mayMoveHome(app spec.App) bool {
 	_, chosen := app.Env["HOME"]
 	same := app.User == h.old.User && fmt.Sprint(app.Volumes) == fmt.Sprint(h.old.Volumes)
-	return app.Stateful && app.Runtime == spec.Container && !h.ofCode && !chosen && !same
+	return app.Stateful && app.Runtime == spec.Container && !h.ofCode() && !chosen && !same
 }

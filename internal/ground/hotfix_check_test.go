@@ -17,7 +17,6 @@ import (
 	"lodestar/internal/ground/inspect"
 	"lodestar/internal/ground/ledger"
 	lt "lodestar/internal/ground/ledger/ledgertest"
-	"lodestar/internal/platform/knownbug"
 	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
@@ -70,7 +69,7 @@ func TestAHotfixMayNotDropTheVolumeOfTheHomeThatItKeeps(t *testing.T) {
 	old.Spec.Env, old.Spec.Volumes, fix.Hotfix = map[string]string{"HOME": "/srv/db"}, []spec.Volume{{Host: "/disk", Path: "/srv/db"}}, &api.Hotfix{}
 	d.Report("a", d.Submit(old).Number, message.Running, 1)
 	g := &Ground{ledger: d.Ledger}
-	if g.checkHotfixed(g.hotfixedReleases(ledger.Submit{Submission: fix})) == nil {
+	if _, err := g.checkHotfixed(g.hotfixedReleases(ledger.Submit{Submission: fix})); err == nil {
 		t.Error("it is not refused")
 	}
 }
@@ -80,7 +79,7 @@ func TestAHotfixThatMovesAVolumeIsRefusedWhereTheClusterWouldMoveItToo(t *testin
 	next := old
 	next.Volumes = []spec.Volume{{Path: "/new"}}
 	for _, site := range []level.Level{level.Fourth, level.Fifth} {
-		if err := new(Ground).checkHotfixed([]hotfixed{{level: site, old: old, settings: next}}); (err != nil) != (site == level.Fourth) {
+		if _, err := new(Ground).checkHotfixed([]hotfixed{{level: site, old: old, settings: next}}); (err != nil) != (site == level.Fourth) {
 			t.Errorf("at level %v: %v", site, err)
 		}
 	}
@@ -98,38 +97,107 @@ func TestAHotfixsVariablesReplaceThoseOfWhicheverChartRuns(t *testing.T) {
 	}
 }
 
-func TestAHotfixMayNotSendTheOldImageToAnotherStore(t *testing.T) {
+// imaged is a ground that opens an image for each text, such as "/volume NAME=value #tag".
+func imaged(t *testing.T, g *Ground) func(text string) digest.Sum {
 	var store releasetest.Memory
-	manifests, g := map[digest.Sum]*release.Manifest{}, new(Ground)
+	manifests := map[digest.Sum]*release.Manifest{}
 	g.config.Open = func(id digest.Sum) (*release.Manifest, release.Source, error) { return manifests[id], &store, nil }
-	declaring := func(path string) digest.Sum {
-		layout := it.Layout(it.Image{Config: oci.ImageConfig{Volumes: map[string]struct{}{path: {}}}})
-		manifest, err := release.Read(t.Context(), layout.Write(t.TempDir()), &store)
+	return func(text string) digest.Sum {
+		config := oci.ImageConfig{Volumes: map[string]struct{}{}}
+		for _, word := range strings.Fields(text) {
+			if word[0] == '/' {
+				config.Volumes[word] = struct{}{}
+			} else {
+				config.Env = append(config.Env, word)
+			}
+		}
+		manifest, err := release.Read(t.Context(), it.Layout(it.Image{Config: config}).Write(t.TempDir()), &store)
 		if err != nil {
 			t.Fatal(err)
 		}
-		manifests[digest.Of([]byte(path))] = manifest
-		return digest.Of([]byte(path))
+		manifests[digest.Of([]byte(text))] = manifest
+		return digest.Of([]byte(text))
 	}
-	storing := func(path string) spec.App {
-		return spec.App{Runtime: spec.Container, Stateful: true, Env: map[string]string{"STORE": path}}
+}
+
+// storing is a stateful container with volumes and variables, written in the same way.
+func storing(text string) spec.App {
+	app := spec.App{Runtime: spec.Container, Stateful: true, Env: map[string]string{}}
+	for _, word := range strings.Fields(text) {
+		if name, value, isVariable := strings.Cut(word, "="); isVariable {
+			app.Env[name] = value
+		} else {
+			app.Volumes = append(app.Volumes, spec.Volume{Path: word})
+		}
 	}
-	for _, c := range []struct{ before, volume, after, want string }{
-		{"", "/new", "/new/db", "STORE names /new"},
-		{"/old/db", "/new", "", "names its volume /old"},
-		{"/old/db", "/new", "/old/db", "<nil>"},
-		{"/old/audit.log", "/old/", "", "<nil>"},
+	return app
+}
+
+func TestAHotfixMayNotSendTheOldImageToAnotherStore(t *testing.T) {
+	g := new(Ground)
+	image := imaged(t, g)
+	for _, c := range []struct{ old, before, next, after, want string }{
+		{"/old", "", "/new", "STORE=/new/db", "STORE names /new/db"},
+		{"/old", "", "/new", "URL=sqlite:///new/db?mode=rwc", "URL names /new/db,"},
+		{"/old", "LOG=/new/log", "/new", "LOG=/new/log STORE=/new/db", "STORE names /new/db"},
+		{"/old", "STORE=/old/db", "/new", "", "its spec.env.STORE names /old/db"},
+		{"/old", "STORE=/old/db LOG=/old/log", "/new", "LOG=/old/log", "its spec.env.STORE names /old/db"},
+		{"/old", "STORE=/old/17", "/old #2", "STORE=/old/18", "moves from /old/17"},
+		{"/old STORE=/old/17", "", "/old #2", "STORE=/old/18", "moves from /old/17"},
+		{"/old", "STORE=/old/db", "/old #2", "DIR=/old/db", "its spec.env.STORE names /old/db"},
+		{"/old", "STORE=/old/db", "/old STORE=/old/db", "", "its spec.env.STORE names /old/db"},
+		{"/old", "STORE=/old/db", "/old #2", "STORE=/lodestar/data/db", "moves from /old/db"},
+		{"", "STORE=/lodestar/data/1", "#2", "STORE=/lodestar/data/2", "moves from /lodestar/data/1"},
+
+		{"/old", "STORE=/old/db", "/new", "STORE=/old/db/", ""},
+		{"/old", "LOG=/old/audit.log", "/old/", "", ""},
+		{"/old", "", "/old #2", "LOG=/old/audit.log", ""},
+		{"/old STORE=/old/db", "STORE=/old/db", "/new", "", ""},
+		{"/pg/data STORE=/pg/data", "", "/pg STORE=/pg/18", "STORE=/pg/data", ""},
+		{"/pg/data", "", "/pg", "STORE=/pg/data", ""},
+		{"/old", "", "/old #2", "/old LOG=/old/audit.log", ""},
+		{"/old", "PEER=http://old/a", "/new", "PEER=http://new/b DIR=/newer", ""},
 	} {
-		fix := hotfixed{level: level.Fifth, release: declaring("/old"), old: storing(c.before), next: declaring(c.volume), settings: storing(c.after)}
-		if got := fmt.Sprint(g.checkHotfixed([]hotfixed{fix})); !strings.Contains(got, c.want) {
-			t.Errorf("%+v: got %s", c, got)
+		for _, own := range []digest.Sum{{}, image(c.old + " #fixed")} {
+			fix := hotfixed{level: level.Fourth, release: image(c.old), old: storing(c.before), own: own, next: image(c.next), settings: storing(c.after)}
+			if _, err := g.checkHotfixed([]hotfixed{fix}); (err == nil) != (c.want == "") || !strings.Contains(fmt.Sprint(err), c.want) {
+				t.Errorf("%+v, of code %v: got %v", c, fix.ofCode(), err)
+			}
+		}
+	}
+	for name, fix := range map[string]hotfixed{
+		"a fix that declares the volume": {release: image("/old"), own: image("/new #fixed"), next: image("/new")},
+		"the same image":                 {release: image("/old /new"), next: image("/old /new")},
+	} {
+		fix.old, fix.settings = storing("STORE=/old"), storing("STORE=/new")
+		if _, err := g.checkHotfixed([]hotfixed{fix}); err != nil {
+			t.Errorf("%s may not move the store: %v", name, err)
 		}
 	}
 }
 
-func TestKnownBugAHotfixMayListAVolumeThatTheRunningImageDeclares(t *testing.T) {
-	old := spec.App{Runtime: spec.Container, Stateful: true} // its image has /data, which a cluster's controllers cannot see
-	next := old
-	next.Volumes, next.Env = []spec.Volume{{Path: "/data"}}, map[string]string{"AUDIT_LOG": "/data/audit.log"}
-	knownbug.Shows(t, func() error { return spec.CheckOnto(next, old, nil) })
+func TestAClusterTakesAHotfixThatListsAVolumeOfTheRunningImage(t *testing.T) {
+	d := lt.New()
+	g := &Ground{ledger: d.Ledger}
+	old, fix := lt.Deploy(1, "a"), lt.Deploy(2, "a")
+	old.Spec.Runtime, old.Spec.Stateful = spec.Container, true
+	fix.Spec, fix.Hotfix = old.Spec, &api.Hotfix{}
+	fix.Spec.Volumes, fix.Spec.Env = []spec.Volume{{Path: "/data"}}, map[string]string{"AUDIT_LOG": "/data/audit.log"}
+	d.Report("a", d.Submit(old).Number, message.Running, 1)
+	id, open := imaged(t, g)("/data"), g.config.Open
+	g.config.Open = func(digest.Sum) (*release.Manifest, release.Source, error) { return open(id) }
+	submit := ledger.Submit{Submission: fix}
+	declared, refusal := g.checkHotfixed(g.hotfixedReleases(submit))
+	if refusal != nil {
+		t.Fatal(refusal)
+	}
+	submit.Declared = declared
+	if result := d.Do(ledger.Command{Caller: &lt.Admin, Submit: &submit}); result.Refusal != nil {
+		t.Fatal(result.Refusal)
+	}
+	pair := d.Pair("a", lt.App)
+	first, second := d.Intent(pair, pair.Steps[1]), d.Intent(pair, pair.Steps[2])
+	if err := spec.CheckOnto(first.Spec, old.Spec, nil); err != nil || len(second.Spec.Volumes) != 1 {
+		t.Errorf("the cluster's check gives %v, and the second generation has the volumes %v", err, second.Spec.Volumes)
+	}
 }

@@ -22,7 +22,7 @@ func patchFormat(reported version.Number, encrypted bool) version.Number {
 
 // checkSplicesVolumes refuses a hotfix of settings that release 4.0 would run with the new file's volumes. A cluster splices that spec itself.
 func checkSplicesVolumes(fix hotfixed) error {
-	if fix.level < level.Fifth && !fix.ofCode && spec.MovesVolumes(fix.settings, fix.old) {
+	if fix.level < level.Fifth && !fix.ofCode() && spec.MovesVolumes(fix.settings, fix.old) {
 		return fmt.Errorf("the file has other volumes, and below level %v the hotfix could not leave that release its own", level.Fifth)
 	}
 	return nil

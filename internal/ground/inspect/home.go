@@ -20,15 +20,20 @@ func Home(app spec.App, manifest *release.Manifest, chunks release.Source, layer
 	return checkHome(app, images)
 }
 
-// Volumes lists the paths that a release's images declare as volumes.
-func Volumes(manifest *release.Manifest, chunks release.Source) (paths []string) {
+// Image reads what a release's images say of where their data is.
+func Image(manifest *release.Manifest, chunks release.Source) spec.Image {
+	said := spec.Image{Env: map[string]string{}}
 	images, _ := image.Read(filetree.Release(manifest, chunks)) // Release reports damage
 	for _, found := range images {
 		for _, name := range slices.Sorted(maps.Keys(found.Config.Config.Volumes)) {
-			paths = append(paths, path.Join("/", name))
+			said.Volumes = append(said.Volumes, path.Join("/", name))
+		}
+		for _, pair := range found.Config.Config.Env {
+			name, value, _ := strings.Cut(pair, "=")
+			said.Env[name] = value
 		}
 	}
-	return paths
+	return said
 }
 
 // checkHome refuses a stateful container whose HOME is not kept, unless its spec chose that.

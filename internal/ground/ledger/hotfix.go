@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"lodestar/api"
@@ -42,6 +43,12 @@ func (l *Ledger) generations(submit Submit, now int64) ([]Submit, *api.Error) {
 	if submit.Hearing != nil { // the success of the first must not open a wave of the second
 		sum := digest.Of(submit.Hearing.Ticket[:])
 		first.Hearing = &Hearing{Ticket: message.Ticket(sum[:]), Hears: submit.Hearing.Hears}
+	}
+	if len(submit.Declared) > 0 {
+		first.Submission.Spec, first.Specs = submit.Submission.Spec.WithoutVolumes(submit.Declared), maps.Clone(submit.Specs)
+		for cluster, own := range submit.Specs {
+			first.Specs[cluster] = own.WithoutVolumes(submit.Declared)
+		}
 	}
 	first.Submission.Version, first.Submission.Sources, second.Submission.IfGeneration = "", nil, nil
 	return []Submit{first, second}, nil

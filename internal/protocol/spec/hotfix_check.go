@@ -72,37 +72,11 @@ func CheckOnto(a, old App, secrets []string) error {
 			return fmt.Errorf("it keeps what it writes to %s in %s, which the file drops", volume.Target(), volume.Source())
 		}
 	}
-	if err := checkGained(spliced, old, targetsOf(a.Volumes), targetsOf(spliced.Volumes)); err != nil {
+	next := targetsOf(a.Volumes)
+	if err := checkGained(placesOf(old, Image{}, next), placesOf(spliced, Image{}, next), next, targetsOf(spliced.Volumes)); err != nil {
 		return err
 	}
 	return checkDropped(spliced, old)
-}
-
-// CheckStores says why an older image might keep its data elsewhere under a stateful container's settings than it did.
-// Each app comes with the volumes that its image declares, which only those who have both images know.
-func CheckStores(a App, declares []string, old App, oldDeclares []string) error {
-	spliced, _ := a.Onto(old)
-	next := slices.Concat(targetsOf(a.Volumes), declares)
-	if err := checkGained(spliced, old, next, slices.Concat(targetsOf(spliced.Volumes), oldDeclares)); err != nil {
-		return err
-	}
-	for _, path := range slices.Concat(targetsOf(old.Volumes), oldDeclares) {
-		isKept := liesIn(path, slices.Concat(targetsOf(spliced.Volumes), oldDeclares))
-		if field := namerOf(old, path); isKept && !liesIn(path, next) && field != "" && namerOf(spliced, path) == "" {
-			return fmt.Errorf("its %s names its volume %s, and no setting of the file's does", field, path)
-		}
-	}
-	return nil
-}
-
-// checkGained finds a setting that sends an older release to a path where only the next has a volume.
-func checkGained(spliced, old App, next, kept []string) error {
-	for _, path := range next {
-		if field := namerOf(spliced, path); !liesIn(path, kept) && field != "" && namerOf(old, path) == "" {
-			return fmt.Errorf("%s names %s, a volume that is new in this deploy's file or image", field, path)
-		}
-	}
-	return nil
 }
 
 func targetsOf(volumes []Volume) (paths []string) {
