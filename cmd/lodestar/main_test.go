@@ -147,12 +147,16 @@ func (c command) interrupt() command {
 	return c
 }
 
+// eventually waits for a condition. One that starts a program is asked less
+// often, or each waiting test would take a processor from the nodes.
 func eventually(t *testing.T, what string, condition func() bool) {
 	t.Helper()
-	for deadline := time.Now().Add(patience); !condition(); time.Sleep(20 * time.Millisecond) {
+	deadline := time.Now().Add(patience)
+	for asked := time.Now(); !condition(); asked = time.Now() {
 		if time.Now().After(deadline) {
 			t.Fatalf("gave up waiting for %s", what)
 		}
+		time.Sleep(min(max(20*time.Millisecond, 2*time.Since(asked)), 500*time.Millisecond))
 	}
 }
 
