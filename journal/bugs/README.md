@@ -102,6 +102,7 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A takeover under a wrong clock repeated a run, or skipped an hour of them](a-takeover-under-a-wrong-clock.md)
 
 ## Backups and restores
+- [A deploy that a restored ground saved under a slow clock never ran](deploy-under-a-slow-clock-never-runs.md)
 - [The `fleet apply` of a restore put a key in force that its site lacked](a-restore-applies-a-pending-key.md)
 - [After a restore, revoking one group let all the others sign on](a-revocation-resumes-sign-on.md)
 - [One wide deploy ended backups for good, and no lost replica could be replaced](wide-record-ends-backups.md)

@@ -207,31 +207,41 @@ func (r repeater) targetsOf(repeat *repeat) ([]string, *api.Waves) {
 	}
 }
 
-// submitOf has the deploy's own release, spec and sealed secrets, so that no instance need restart. It is false if no target is left.
-func (r repeater) submitOf(repeat *repeat) (Submit, bool) {
-	origin, cause := repeat.origin, repeat.cause
-	targets, waves := r.targetsOf(repeat)
+// deployOf has an earlier deploy's own release, spec and sealed secrets. stepOn gives that deploy's step on a target.
+func deployOf(app string, origin Generation, targets []string, stepOn func(cluster string) Step) Submit {
 	submit := Submit{
 		Submission: api.Submission{
-			Action: api.Deploy, App: repeat.app, Targets: api.Targets{Clusters: targets}, Waves: waves, Releases: map[string]digest.Sum{},
+			Action: api.Deploy, App: app, Targets: api.Targets{Clusters: targets}, Releases: map[string]digest.Sum{},
 			Version: origin.Version, Spec: origin.Spec, Required: origin.Required, OwnReleases: origin.hasOwnReleases(),
-			Message: fmt.Sprintf("generation %d again, with its group", origin.Number),
 		},
-		Further: map[digest.Short]Measure{}, Fingerprints: origin.Fingerprints, OwnFingerprints: origin.OwnFingerprints, again: true,
+		Further: map[digest.Short]Measure{}, Fingerprints: origin.Fingerprints, OwnFingerprints: origin.OwnFingerprints,
 	}
 	if origin.Specs != nil {
 		submit.Specs = map[string]spec.App{}
 	}
-	deploy, awaits, mayHurry := &submit.Submission, spec.Needs{}, true
+	deploy := &submit.Submission
 	for _, cluster := range targets {
-		step := r.l.Pair(cluster, repeat.app).Newest()
+		step := stepOn(cluster)
 		deploy.Release, deploy.Releases[cluster] = step.Release, step.Release
 		submit.Measure, submit.Further[step.Release.Short()] = Measure{Size: step.Size}, Measure{Size: step.Size}
 		deploy.NoteSource(cluster, origin.Sources[cluster])
 		if origin.Specs != nil {
 			submit.Specs[cluster] = origin.SpecOn(cluster)
 		}
-		awaits, mayHurry = awaits.AtLeast(step.Ties.Awaits), mayHurry && r.caller.CheckUrgent(repeat.app, cluster) == nil
+	}
+	return submit
+}
+
+// submitOf is the deploy as it was, so that no instance need restart. It is false if no target is left.
+func (r repeater) submitOf(repeat *repeat) (Submit, bool) {
+	origin, cause := repeat.origin, repeat.cause
+	targets, waves := r.targetsOf(repeat)
+	newest := func(cluster string) Step { return r.l.Pair(cluster, repeat.app).Newest() }
+	submit := deployOf(repeat.app, origin, targets, newest)
+	deploy, awaits, mayHurry := &submit.Submission, spec.Needs{}, true
+	submit.again, deploy.Waves, deploy.Message = true, waves, fmt.Sprintf("generation %d again, with its group", origin.Number)
+	for _, cluster := range targets {
+		awaits, mayHurry = awaits.AtLeast(newest(cluster).Ties.Awaits), mayHurry && r.caller.CheckUrgent(repeat.app, cluster) == nil
 	}
 	submit.Described = slices.Sorted(maps.Keys(awaits))
 	// Its group would wait for it. But with a hotfix, only the fix breaks a freeze.

@@ -62,6 +62,8 @@ type meta struct {
 	AtHome uint64 `cbor:"48,keyasint,omitempty"`
 	// NewerGround is the highest epoch of the ground that a cluster has heard, if that was above this ledger's.
 	NewerGround uint64 `cbor:"70,keyasint,omitempty"`
+	// Outnumbered is this ledger's epoch, if the first cluster to tell of NewerGround had never heard it. The next vouching clears it.
+	Outnumbered uint64 `cbor:"1020,keyasint,omitempty"`
 	// RetainsFrom is when the ledger took the retention up. No app counts as unused from before.
 	RetainsFrom int64 `cbor:"370,keyasint,omitempty"`
 	// Calendars is the version of the latest freeze or lift.

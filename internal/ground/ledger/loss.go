@@ -80,7 +80,7 @@ func (l *Ledger) orphaned(site *Site) (generations []uint64) {
 // clusters may too, unheard, so every counter then jumps as after a vouching.
 func (u *update) noticeLoss(site *Site, report message.Report) (forgotten map[string]bool) {
 	forgotten = map[string]bool{}
-	seen := u.noticeLaterEpoch(report)
+	seen := u.noticeLaterEpoch(site, report)
 	for i := range report.Apps {
 		if status := &report.Apps[i]; !u.explains(site, status) {
 			forgotten[status.App], seen = true, max(seen, newestIn(status))

@@ -11,9 +11,15 @@ import (
 // admin may have it pass that epoch.
 
 // noticeLaterEpoch returns the least number that a ground may have used, of which a report is the first to tell.
-func (u *update) noticeLaterEpoch(report message.Report) uint64 {
+func (u *update) noticeLaterEpoch(site *Site, report message.Report) uint64 {
 	if report.Heard <= max(u.meta.Reformed, u.meta.NewerGround, replica.FirstEpoch) || report.Heard > believable {
 		return 0
+	}
+	if u.Passing() == 0 {
+		u.meta.Outnumbered = 0
+		if site.Moment == nil { // one that has heard this ground first shows that the other is truly the later
+			u.meta.Outnumbered = u.meta.Reformed
+		}
 	}
 	u.meta.NewerGround = report.Heard
 	return report.Heard

@@ -56,6 +56,7 @@ func (l *Ledger) NewEpoch(tx replica.Tx, epoch uint64, note []byte) {
 	}
 	// Epochs follow the clock, which keeps two restores of one backup apart.
 	u.beginEpoch(max(epoch, u.meta.Reformed+1))
+	u.meta.Outnumbered = 0
 	if vouching.Suspend {
 		l.lossy = u.meta.Reformed
 	}
