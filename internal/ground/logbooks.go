@@ -35,7 +35,8 @@ type logbooks struct {
 	archive *archive.Archive
 	kv      disk.KV
 
-	asked            archive.Asked
+	// asking is the time as the leader of which the archive has been told.
+	asking           message.Stamp
 	parcels, readers int
 	// behind is set until the archive is open, and is then its Behind. toldBehind is the same on the annex's loop.
 	behind, toldBehind bool
@@ -59,7 +60,7 @@ func newLogbooks(g *Ground) *logbooks {
 		l.annex = Annex{Loop: g.loop, Open: func() disk.KV { return g.config.KV }, Limit: smallLimit}
 	}
 	config := archive.Config{
-		Loop: l.annex.Loop, Limit: l.annex.Limit, Forward: l.annex.Forward,
+		Loop: l.annex.Loop, Limit: l.annex.Limit, Forward: l.annex.Forward, WantDetail: l.wantDetail, Index: g.config.Index,
 		Send: func(to lan.Peer, data []byte) { g.loop.Post(func() { g.config.Net.Send(to, lan.Logbook, data) }) },
 		Want: func(site contact.Node, wanted logbook.Wanted) {
 			body := wire.Encode(wanted)
@@ -95,9 +96,7 @@ func (l *logbooks) Up(peer lan.Peer)   { l.post(func(a *archive.Archive) { a.Up(
 func (l *logbooks) Down(peer lan.Peer) { l.post(func(a *archive.Archive) { a.Down(peer) }) }
 
 func (l *logbooks) Receive(peer lan.Peer, data []byte) {
-	if !l.takeAsk(data) {
-		l.post(func(a *archive.Archive) { a.Receive(peer, data) })
-	}
+	l.post(func(a *archive.Archive) { a.Receive(peer, data) })
 }
 
 func (l *logbooks) take(parcel message.Notice, answer func(accept bool)) {
@@ -122,8 +121,12 @@ func (l *logbooks) take(parcel message.Notice, answer func(accept bool)) {
 	})
 }
 
-// follow has the leader's archive forward samples.
+// follow has the leader's archive forward samples, and ask for detail.
 func (l *logbooks) follow() {
+	if leading := l.g.leading; leading != l.asking {
+		l.asking = leading
+		l.post(func(a *archive.Archive) { a.SetAsking(leading != message.Stamp{}) })
+	}
 	var fleet *ledger.Fleet
 	var name func(contact.Node) string
 	if l.g.leading != (message.Stamp{}) && l.annex.Forward != nil {

@@ -226,6 +226,7 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A pipeline's `apply` failed if a replica restarted between an upload and the save](apply-failed-when-a-replica-forgot-an-upload.md)
 
 ## Status, alerts and forecasts
+- [The logbook lost what waited in one process: a request for detail, extremes, a count and last words](logbook-loses-what-waits-in-memory.md)
 - [An open `rollout-failed` alert hid the app's later troubles](failure-hides-later-alerts.md)
 - [A job that had succeeded was recorded as superseded](finished-job-called-superseded.md)
 - [A forecast ignored what the ground knew](forecast-ignores-known-waits.md)
@@ -335,6 +336,7 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A patch could fill or end its node](patch-fails-its-node.md)
 
 ## Clocks
+- [A ground with a slow clock never forwarded a sound site's samples](slow-ground-drops-sound-samples.md)
 - [A change of leader started a scheduled job under a wrong clock](clock-jump-starts-a-run.md)
 - [A cluster behind relays kept its wrong clock](cluster-keeps-a-wrong-clock.md)
 - [A piece that was dated by a wrong clock was awaited until that date](pieces-dated-by-a-wrong-clock.md)

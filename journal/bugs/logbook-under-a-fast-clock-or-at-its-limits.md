@@ -11,4 +11,4 @@
 
 **Cost.** A fast clock's own samples never reach Prometheus.
 
-**Tests.** `TestWhatAFastClockDatesIsShownNowAndIsNotForwarded`, `TestEventsThatTheGroundHasDroppedForRoomAreAGap`, `TestAnOutcomeIsAmongTheEventsBehindManyGenerationsOrTheAnswerSaysThatThereAreMore`, `TestAnOutcomeThatAFastClockDatedIsAmongTheEvents`.
+**Tests.** `TestWhatAFastClockDatesIsShownNowAndIsForwardedOnlyInItsTime`, `TestEventsThatTheGroundHasDroppedForRoomAreAGap`, `TestAnOutcomeIsAmongTheEventsBehindManyGenerationsOrTheAnswerSaysThatThereAreMore`, `TestAnOutcomeThatAFastClockDatedIsAmongTheEvents`.

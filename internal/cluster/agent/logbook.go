@@ -3,6 +3,7 @@ package agent
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"lodestar/internal/cluster/order"
@@ -62,6 +63,7 @@ func (s *slot) record(event Event) {
 	switch {
 	case event.Exited && event.Refused:
 	case event.Exited:
+		noted.Tail = []byte(event.Unlogged)
 		s.recordExit(noted, event.OutOfMemory)
 	case event.Healthy && s.Ailing != 0:
 		noted.Kind, s.Ailing, s.edited = logbook.Healthy, 0, true
@@ -75,7 +77,7 @@ func (s *slot) record(event Event) {
 // recordOutdated is record for an instance of another version than the slot's.
 func (s *slot) recordOutdated(in *instance, event Event) {
 	if event.Exited && !event.Refused && !in.asked && s.app != spec.SelfApp {
-		s.noteExit(in, logbook.Event{App: s.app, Text: event.Problem}, event.OutOfMemory)
+		s.noteExit(in, logbook.Event{App: s.app, Text: event.Problem, Tail: []byte(event.Unlogged)}, event.OutOfMemory)
 	}
 }
 
@@ -88,7 +90,7 @@ func (s *slot) recordExit(exit logbook.Event, outOfMemory bool) {
 	s.Exits = message.Exits{Count: s.Exits.Count + 1, Streak: s.Exits.Streak + 1, Last: exit.Time, Problem: logbook.Clip(exit.Text, longestProblem)}
 }
 
-// noteExit is for any instance, even one that is about to be replaced.
+// noteExit is for any instance, even one that is about to be replaced. The exit's Tail is what follows its log's.
 func (s *slot) noteExit(in *instance, exit logbook.Event, outOfMemory bool) logbook.Event {
 	exit.Kind, exit.Text = logbook.Exit, cmp.Or(exit.Text, "exit status 0")
 	if outOfMemory {
@@ -100,7 +102,7 @@ func (s *slot) noteExit(in *instance, exit logbook.Event, outOfMemory bool) logb
 		runtime = in.runtime
 	}
 	runtime.Tail(s.app, false, logbook.LongestTail, func(tail []byte, _ int64) {
-		exit.Tail = tail
+		exit.Tail = slices.Concat(tail, exit.Tail)
 		s.agent.Note(exit)
 	})
 	return exit

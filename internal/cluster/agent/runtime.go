@@ -70,6 +70,8 @@ type Event struct {
 	Problem string
 	// OutOfMemory marks an exit at the limit of its memory.
 	OutOfMemory bool
+	// Unlogged is the end of an exited instance's output, if a full disk kept that from its log.
+	Unlogged string
 	// Lost marks an exit whose status nobody saw.
 	Lost bool
 	// Refused marks the exit of an instance that never started, through a fault

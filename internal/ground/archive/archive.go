@@ -30,6 +30,10 @@ type Config struct {
 	Send  func(to lan.Peer, message []byte)
 	// Want asks a site for pages.
 	Want func(site contact.Node, wanted logbook.Wanted)
+	// WantDetail has the leader ask sites for what operators have, until its time as the leader ends.
+	WantDetail func(map[contact.Node]logbook.Wanted)
+	// Index is this replica's.
+	Index int
 	// Forward, if set, blocks, and passes on samples by their sites' names.
 	Forward func(map[string]logbook.Series) error
 }
@@ -39,6 +43,7 @@ type Archive struct {
 	*shelf.Shelf
 	config Config
 	forwarder
+	asker
 }
 
 // Open reads what a KV has. Call it, and every method, on the archive's loop.
@@ -49,6 +54,7 @@ func Open(config Config) *Archive {
 		Loop: config.Loop, KV: config.KV, Limit: func() int64 { return config.Limit }, Send: config.Send,
 		OnPage: func(logbook.Page) { a.forwardSoon() }, OnCopies: func() {},
 	})
+	a.recallRequests()
 	return a
 }
 

@@ -34,6 +34,8 @@ type rig struct {
 	archives              [lan.Replicas]*Archive
 	leader                int
 	away                  []logbook.Absence
+	// posted is the ground's latest request for detail.
+	posted logbook.Wanted
 
 	room, limit, crossed int64
 	loss                 float64
@@ -83,7 +85,9 @@ func newRig(seed uint64, limit int64) *rig {
 				Want: func(_ contact.Node, wanted logbook.Wanted) {
 					r.links[r.leader].onWanted(message.Notice{Body: wire.Encode(wanted)}, func() {})
 				},
-				Forward: func(sites map[string]logbook.Series) error { return r.forward(sites["pole"]) },
+				Index:      i,
+				WantDetail: func(wanted map[contact.Node]logbook.Wanted) { r.posted = wanted[pole] },
+				Forward:    func(sites map[string]logbook.Series) error { return r.forward(sites["pole"]) },
 			})
 			p.Net().Handle(lan.Logbook, r.archives[i])
 		})

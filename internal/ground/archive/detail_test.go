@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"lodestar/internal/dtn/contact"
 	"lodestar/internal/logbook"
 	"lodestar/internal/logbook/shelf"
 	"lodestar/internal/protocol/message"
@@ -15,11 +16,15 @@ import (
 // newSparingRig has a ground that forwards nothing, and so asks for no detail.
 func newSparingRig() *rig {
 	r := newRig(1, 1<<30)
+	r.spare()
+	return r
+}
+
+func (r *rig) spare() {
 	for _, a := range r.archives {
 		a.Lead(nil)
 		a.config.Forward = nil
 	}
-	return r
 }
 
 // plotted is what the ground has of an app's memory, between two hours.
@@ -52,17 +57,29 @@ func TestMinutesComeOnlyNearAnEventOrWhenAskedFor(t *testing.T) {
 	}
 }
 
-func TestARequestForDetailThatOvertakesAnotherBringsBoth(t *testing.T) {
+func TestRequestsForDetailOutlastEachOtherAndTheGroundsLeaders(t *testing.T) {
 	t.Parallel()
 	r := newSparingRig()
 	r.sampleFor(300, 1)
-	var asked Asked
-	var last logbook.Wanted
-	for _, hour := range []int64{1, 3} {
+	r.archives[0].SetAsking(true)
+	r.loss = 1
+	r.replicas[2].Kill()
+	for replica, hour := range []int64{1, 3} {
 		from := r.question().From + hour*3600
-		last = asked.Add(pole, logbook.Span{From: from, To: from + 3599})
+		r.archives[replica].Ask(Request{Sites: []contact.Node{pole}, Span: logbook.Span{From: from, To: from + 3599}}, func() {})
+		r.Run(time.Minute)
 	}
-	r.links[0].onWanted(message.Notice{Body: wire.Encode(last)}, func() {})
+	first := fmt.Sprint(r.posted)
+	restart(r.replicas[0], true)
+	restart(r.replicas[1], false)
+	r.replicas[2].Start()
+	r.posted, r.loss = logbook.Wanted{}, 0
+	r.spare()
+	r.archives[2].SetAsking(true)
+	if r.Run(time.Minute); fmt.Sprint(r.posted) != first {
+		t.Errorf("the first leader asked for %s, and the next for %v", first, r.posted)
+	}
+	r.links[0].onWanted(message.Notice{Body: wire.Encode(r.posted)}, func() {})
 	r.Run(time.Minute)
 	if first, between, second := len(r.plotted("app0", 1, 2)), len(r.plotted("app0", 2, 3)), len(r.plotted("app0", 3, 4)); first != 60 || between > 22 || second != 60 {
 		t.Errorf("the ground has %d, %d and %d samples of those hours", first, between, second)
@@ -153,5 +170,29 @@ func TestAnEventThatIsLostIsAskedForBeforeTheNextHoursSamples(t *testing.T) {
 	r.sampleFor(45, 1)
 	if got := texts(r.ask(0, r.question())); !slices.Equal(got, []string{"lost"}) {
 		t.Errorf("the ground has %q", got)
+	}
+}
+
+func TestSpikesThatWaitForTheirTurnOutlastTheSitesLeader(t *testing.T) {
+	t.Parallel()
+	r := newSparingRig()
+	for minute := range 16 * 60 {
+		var readings []logbook.Reading
+		for i := range 100 {
+			readings = append(readings, logbook.Reading{Key: logbook.KeyOf("machine/0", fmt.Sprint("app", i), logbook.AppMemory, nil), Value: 1e6})
+			if minute == 6*60+30 {
+				readings[i].Value = 5e6
+			}
+		}
+		r.recorder.Sample(r.recorder.Now(), readings)
+		if r.Run(time.Minute); minute == 7*60+30 {
+			restart(r.controllers[r.leader], false)
+			r.passLead()
+		}
+	}
+	for i := range 100 {
+		if got := r.plotted(fmt.Sprint("app", i), 6, 7); !slices.Contains(got, 5e6) {
+			t.Fatalf("app%d has %v for the hour of its spike", i, got)
+		}
 	}
 }

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -32,7 +33,10 @@ type forwarder struct {
 	forwarding *loop.Alarm
 	busy       bool
 	// round has the streams that are yet to have their turn, so that a site with a backlog holds up no other.
-	round     []logbook.Stream
+	round []logbook.Stream
+	// early has, for each page that was passed on without its latest samples, the time of its last.
+	// The ground's clock may be the one that is wrong, so it goes again once that time has come.
+	early     map[logbook.ID]int64
 	wait      time.Duration
 	forwarded Forwarded
 	// quietUntil spaces the warnings.
@@ -41,7 +45,7 @@ type forwarder struct {
 
 // Lead has the archive forward samples, under the names that it is given. nil ends that.
 func (a *Archive) Lead(name func(contact.Node) string) {
-	a.name = name
+	a.name, a.early = name, map[logbook.ID]int64{}
 	a.forwardSoon()
 }
 
@@ -58,9 +62,17 @@ func (a *Archive) forward() {
 	if a.name == nil {
 		return
 	}
+	now := a.config.Loop.Now().Unix()
+	maps.DeleteFunc(a.early, func(_ logbook.ID, last int64) bool { return last <= now })
 	pages := a.nextBatch()
+	if len(pages) == 0 { // the rest of a round had only early ones
+		pages = a.nextBatch()
+	}
 	a.busy = len(pages) > 0
 	if !a.busy {
+		if len(a.early) > 0 {
+			a.forwarding.Within(mostAhead) // a clock that is put right rings no alarm
+		}
 		return
 	}
 	name, errs, latest := a.name, make([]error, len(pages)), a.config.Loop.Now().Add(mostAhead).Unix()
@@ -76,7 +88,9 @@ func (a *Archive) forward() {
 				a.forwarded.Failed, failed = a.forwarded.Failed+1, true
 			}
 			a.warn(err)
-			if err == nil || errors.Is(err, ErrRefused) {
+			if isOver := err == nil || errors.Is(err, ErrRefused); isOver && pages[i].To > latest {
+				a.early[pages[i].ID] = pages[i].To
+			} else if isOver {
 				a.MarkSent(pages[i].ID)
 			}
 		}
@@ -102,7 +116,11 @@ func (a *Archive) nextBatch() (pages []logbook.Page) {
 	for bytes := 0; len(a.round) > 0 && bytes < batchBytes; a.round = a.round[1:] {
 		state := a.State(a.round[0])
 		for number := range state.Held.Minus(state.Sent).All {
-			if page, ok := shelf.Read(a.config.KV, logbook.ID{Stream: state.Stream, Number: number}); ok {
+			id := logbook.ID{Stream: state.Stream, Number: number}
+			if a.early[id] != 0 {
+				continue
+			}
+			if page, ok := shelf.Read(a.config.KV, id); ok {
 				pages, bytes = append(pages, page), bytes+len(page.Body)
 			}
 			if bytes >= batchBytes {

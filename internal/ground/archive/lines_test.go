@@ -110,3 +110,21 @@ func TestANewLeaderHasNoNewBudgetForTheMinutesAroundEvents(t *testing.T) {
 		t.Errorf("they took %d bytes", spent)
 	}
 }
+
+func TestTheCountOfUnsentLinesOutlastsTheLeadersProcess(t *testing.T) {
+	t.Parallel()
+	r := newSparingRig()
+	for minute := range 45 {
+		for n := range 5 {
+			r.print("noisy", 5*minute+n)
+		}
+		r.sampleFor(1, 1)
+	}
+	r.sampleFor(15, 1)
+	restart(r.controllers[r.leader], false)
+	r.passLead()
+	r.sampleFor(120, 1)
+	if counts, _ := tally(r.ask(0, r.question())); counts["noisy unsent"] == 0 || counts["noisy printed"]+counts["noisy unsent"] != 5*45 {
+		t.Errorf("the ground has %v", counts)
+	}
+}

@@ -19,7 +19,7 @@ func (r *rig) hear(page logbook.Page, tier logbook.Tier, number int) {
 	r.Run(time.Minute)
 }
 
-func TestWhatAFastClockDatesIsShownNowAndIsNotForwarded(t *testing.T) {
+func TestWhatAFastClockDatesIsShownNowAndIsForwardedOnlyInItsTime(t *testing.T) {
 	t.Parallel()
 	r := newRig(1, 1<<30)
 	var forwarded []int64
@@ -37,6 +37,10 @@ func TestWhatAFastClockDatesIsShownNowAndIsNotForwarded(t *testing.T) {
 	r.hear(logbook.EventPages([]logbook.Event{{Kind: logbook.Exit, App: "web", Time: future, Text: "status 1"}})[0], logbook.Events, 0)
 	if shown := texts(r.ask(0, r.question())); !slices.Equal(forwarded, []int64{now}) || !slices.Contains(shown, "exited: status 1") {
 		t.Errorf("the samples of %v were forwarded, and the events are %q", forwarded, shown)
+	}
+	// It may be the ground's clock that is slow.
+	if r.Run(2 * time.Hour); !slices.Equal(forwarded, []int64{now, now, future}) {
+		t.Errorf("once their time has come, the samples of %v have been forwarded", forwarded)
 	}
 }
 

@@ -96,8 +96,9 @@ type Binder struct {
 
 	disks  disks
 	detail detail
-	hours  hours
-	lines  linesBudget
+	// hours is nil until a leader first needs it.
+	hours *hours
+	lines linesBudget
 	sender
 }
 
@@ -139,6 +140,7 @@ func New(config Config) *Binder {
 	}
 	b.recallDisks()
 	b.recallLoose()
+	b.recallUnsent()
 	config.Link.OnContact(b.bindAll)
 	config.Link.Handle(message.KindPagesWanted, b.receiveWanted)
 	return b
@@ -303,6 +305,7 @@ func (b *Binder) bound(pages []logbook.ID, which int) {
 	// A replica that is in reach and copies nothing must not make these pile up.
 	const mostUnsafe = 64
 	b.unsafe = append(b.unsafe[max(0, len(b.unsafe)-mostUnsafe):], made)
+	b.saveUnsent()
 	b.config.KV.Sync(func() {
 		made.durable = true
 		b.acknowledge()
@@ -334,10 +337,18 @@ func (b *Binder) rollUp() {
 	}
 	for b.rolled = end; start < end; start += hour {
 		fine, from := b.finePages(start, start+hour-1), start
-		var coarse logbook.Series
-		b.loop.Go(func() { coarse = extremes(fine, from) }, func() {
-			if b.withholds() {
-				coarse = b.hours.choose(coarse, from+hour)
+		var hourly, earlier []logbook.Page
+		if b.hours == nil && b.withholds() {
+			b.hours = &hours{waiting: logbook.Series{}, sent: map[logbook.Key]extent{}}
+			hourly = slices.Collect(shelf.Between(b.config.KV, b.config.Link.Self(), logbook.Hours, from-recalledHours*hour, from-1))
+			earlier = b.finePages(from-recalledHours*hour, from-1)
+		}
+		h := b.hours
+		var coarse, waiting logbook.Series
+		b.loop.Go(func() { coarse, waiting = extremes(fine, from), putOff(hourly, earlier, from) }, func() {
+			if h != nil && b.withholds() {
+				h.add(waiting)
+				coarse = h.choose(coarse, from+hour)
 			}
 			var pages []logbook.Page
 			b.loop.Go(func() { pages = coarse.Pages() }, func() { b.shelve(logbook.Hours, pages) })

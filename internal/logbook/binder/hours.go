@@ -17,9 +17,11 @@ const (
 	seriesForSite, seriesForNode = 16, 4
 	// An hour of waiting counts as this much change, so that every series has its turn.
 	changeInAnHour = 0.02
+	// A new leader looks so many hours back for extremes that wait. By then, waiting counts as much as any change.
+	recalledHours = 50
 )
 
-// hours is what a leader has put off. A new one begins with none, and the ground can still ask for the minutes.
+// hours is what a leader has put off. A new one works that out from its shelf.
 type hours struct {
 	waiting logbook.Series
 	sent    map[logbook.Key]extent
@@ -36,11 +38,35 @@ func extentOf(samples []logbook.Sample, until int64) extent {
 	return extent{min(first, last), max(first, last), until}
 }
 
+// putOff finds the extremes of some fine pages, before an hour, that are later than their series' last hourly page.
+func putOff(hourly, fine []logbook.Page, before int64) logbook.Series {
+	sentUntil, waiting := map[logbook.Key]int64{}, logbook.Series{}
+	for _, page := range hourly {
+		_ = page.Samples(func(key logbook.Key, _ []logbook.Sample) { // one that cannot be read has sent nothing
+			sentUntil[key] = max(sentUntil[key], (page.To/hour+1)*hour)
+		})
+	}
+	for _, page := range fine {
+		_ = page.Samples(func(key logbook.Key, samples []logbook.Sample) { // one that cannot be read adds nothing
+			samples = slices.DeleteFunc(samples, func(s logbook.Sample) bool {
+				return s.Time < max(sentUntil[key], before-recalledHours*hour) || s.Time >= before
+			})
+			if len(samples) > 0 {
+				waiting[key] = logbook.Extremes(append(waiting[key], samples...))
+			}
+		})
+	}
+	return waiting
+}
+
+func (h *hours) add(extremes logbook.Series) {
+	for key, samples := range extremes {
+		h.waiting[key] = logbook.Extremes(append(h.waiting[key], samples...))
+	}
+}
+
 // choose takes the extremes of the hour that ends at some time, and returns those for its page.
 func (h *hours) choose(fresh logbook.Series, end int64) logbook.Series {
-	if h.waiting == nil {
-		*h = hours{waiting: logbook.Series{}, sent: map[logbook.Key]extent{}}
-	}
 	chosen, nodes := logbook.Series{}, map[string]bool{}
 	for key, samples := range fresh {
 		source, _, name := key.Parts()

@@ -8,6 +8,8 @@ import (
 
 	"lodestar/internal/logbook"
 	"lodestar/internal/logbook/shelf"
+	"lodestar/internal/platform/disk"
+	"lodestar/internal/protocol/wire"
 )
 
 const (
@@ -17,6 +19,8 @@ const (
 	lineHeader = 32
 	// Each hour forgives one part in linesMemory of what was spent. So that many hours' budget may be spent at once.
 	linesMemory = 6
+	// unsentKey has the counts of lines that are yet to be told.
+	unsentKey = "binder/unsent"
 )
 
 // linesBudget shares out the bytes for apps' lines. An app may spend while it has spent less than all
@@ -114,5 +118,35 @@ func (b *Binder) tellUnsent(app string) {
 	}
 	b.Note(*unsent)
 	unsent.Since, unsent.Count = 0, 0
+	b.saveUnsent()
 	b.loop.After(time.Hour, func() { b.tellUnsent(app) })
+}
+
+// saveUnsent comes before the machines are told that they may forget those lines.
+func (b *Binder) saveUnsent() {
+	if len(b.lines.unsent) == 0 {
+		return
+	}
+	var counts []logbook.Event
+	for _, app := range slices.Sorted(maps.Keys(b.lines.unsent)) {
+		if unsent := b.lines.unsent[app]; unsent.Count > 0 {
+			counts = append(counts, *unsent)
+		}
+	}
+	var batch disk.Batch
+	batch.Set(unsentKey, wire.Encode(counts))
+	b.config.KV.Write(&batch)
+}
+
+// recallUnsent tells what this node's last process had counted.
+func (b *Binder) recallUnsent() {
+	data, found := b.config.KV.Get(unsentKey)
+	if !found {
+		return
+	}
+	counts, _ := wire.Decode[[]logbook.Event](data) // if they are damaged, the hour's first event still says that lines are missing
+	for _, unsent := range counts {
+		b.lines.unsent[unsent.App] = &unsent
+		b.loop.After(eventDelay, func() { b.tellUnsent(unsent.App) })
+	}
 }

@@ -49,7 +49,7 @@ type handover struct {
 // Lead begins or ends the sending. Call it whenever the node is activated or deactivated, which withdraws all parcels.
 func (b *Binder) Lead(leading bool) {
 	b.sender = sender{leading: leading, sending: b.sending, posted: map[logbook.Stream]span.Set{}, again: map[logbook.Stream]span.Set{}}
-	b.lines.spent, b.detail.refilled = nil, 0
+	b.lines.spent, b.detail.refilled, b.hours = nil, 0, nil
 	b.sendSoon()
 }
 

@@ -20,9 +20,13 @@ type Writer struct {
 	times stamper
 	// lost counts the bytes that could not be written since the last that were.
 	lost int
+	// unwritten is the last of those.
+	unwritten []byte
 	// written is how much of the last write is in the file.
 	written int
 }
+
+const lostFormat = "\nlodestar: %d bytes of output could not be written\n"
 
 // NewWriter writes to the log that Create made at a path.
 func NewWriter(path string) *Writer { return &Writer{path: path} }
@@ -33,8 +37,8 @@ func (w *Writer) Write(data []byte) (int, error) {
 		w.times.mark(time.Now(), w.size)
 	}
 	if err == nil && w.lost > 0 {
-		if _, err = fmt.Fprintf(w.file, "\nlodestar: %d bytes of output could not be written\n", w.lost); err == nil {
-			w.lost = 0
+		if _, err = fmt.Fprintf(w.file, lostFormat, w.lost); err == nil {
+			w.lost, w.unwritten = 0, nil
 		}
 	}
 	w.written = 0
@@ -42,12 +46,26 @@ func (w *Writer) Write(data []byte) (int, error) {
 		w.written, _ = w.file.Write(data)
 	}
 	w.lost += len(data) - w.written
+	w.unwritten = append(w.unwritten, data[w.written:]...)
+	w.unwritten = w.unwritten[max(0, len(w.unwritten)-mostUnwritten):]
 	return len(data), nil
+}
+
+// mostUnwritten leaves room in the logbook for the line that Unwritten puts first.
+const mostUnwritten = 900
+
+// Unwritten is the end of the output, if the log lacks that. It says so first if it is not all that is missing.
+func (w *Writer) Unwritten() string {
+	if missing := w.lost - len(w.unwritten); missing > 0 {
+		return fmt.Sprintf(lostFormat, missing) + string(w.unwritten)
+	}
+	return string(w.unwritten)
 }
 
 // Retract takes back the last write, which had so many bytes.
 func (w *Writer) Retract(size int) {
 	w.lost -= size - w.written
+	w.unwritten = w.unwritten[:max(0, len(w.unwritten)-(size-w.written))]
 	if info, err := w.file.Stat(); err == nil && w.written > 0 {
 		_ = w.file.Truncate(max(0, info.Size()-int64(w.written))) // if it fails, those few bytes show twice
 	}

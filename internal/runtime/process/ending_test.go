@@ -2,6 +2,7 @@ package process
 
 import (
 	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -83,9 +84,24 @@ func TestTheNextAgentLearnsHowACommandEndedOnAFullDisk(t *testing.T) {
 		r.open()
 		must(0, unix.Prlimit(left.Shim, unix.RLIMIT_FSIZE, &unix.Rlimit{}, nil))
 		must(0, os.WriteFile(r.Path("data", "web", "go"), nil, 0o644))
-		if exit := r.awaitExit("a"); exit.Problem != problem || exit.Lost {
+		if exit := r.awaitExit("a"); exit.Problem != problem || exit.Lost || !strings.Contains(exit.Unlogged, "may be missing") {
 			t.Errorf("exit: %+v, not %q", exit, problem)
 		}
+	}
+}
+
+func TestTheLastWordsOfAnInstanceOutlastAFullDisk(t *testing.T) {
+	r, work := newRig(t), script("a", `until test -e "$LODESTAR_DATA/go"; do sleep 0.05; done; echo out of luck; exit 7`)
+	r.Start(work)
+	var left record
+	r.loop.Await(func() bool {
+		left, _ = readRecord(r.Own("instances", work.ID), work.ID)
+		return left.PID != 0
+	})
+	must(0, unix.Prlimit(left.Shim, unix.RLIMIT_FSIZE, &unix.Rlimit{}, nil))
+	must(0, os.WriteFile(r.Path("data", "web", "go"), nil, 0o644))
+	if exit := r.awaitExit("a"); exit.Unlogged != "out of luck\n" {
+		t.Errorf("exit: %+v", exit)
 	}
 }
 

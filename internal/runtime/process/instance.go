@@ -73,7 +73,9 @@ func (in *instance) run() {
 	default:
 		in.reap()
 		exit.Lost, exit.Refused, exit.Problem = in.judge()
-		exit.OutOfMemory = in.outcome != nil && in.outcome.OutOfMemory
+		if in.outcome != nil {
+			exit.OutOfMemory, exit.Unlogged = in.outcome.OutOfMemory, in.outcome.Unlogged
+		}
 	}
 	if in.Instance.Restore && exit.Problem == "" {
 		exit.Problem = in.finishRestore()

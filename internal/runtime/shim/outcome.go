@@ -47,7 +47,7 @@ func readGist(path string) *Outcome {
 		return nil
 	}
 	facts, problem, _ := strings.Cut(gist, ":")
-	o := &Outcome{Problem: problem}
+	o := &Outcome{Problem: problem, Unlogged: "\nlodestar: the disk was full, so its last output may be missing\n"}
 	if _, err := fmt.Sscanf(facts, gistFormat, &o.OutOfMemory, &o.TimedOut, &o.Interrupted, &o.Errno); err != nil {
 		return nil
 	}

@@ -56,12 +56,12 @@ func serve(finishErrand Finish, unbegun error) {
 	_ = agent.Encode(last)
 }
 
-func run(request Request, stops <-chan os.Signal, started func(pid int), finishErrand Finish) *Outcome {
+func run(request Request, stops <-chan os.Signal, started func(pid int), finishErrand Finish) (outcome *Outcome) {
 	output, finish, err := openOutput(request.Log, request.Mask)
 	if err != nil {
 		return failure(err)
 	}
-	defer finish()
+	defer func() { outcome.Unlogged = finish() }()
 	t := &tree{Request: request, started: started}
 	if t.mounts, err = watchMounts(t.Guarded); err != nil {
 		return failure(err)
@@ -97,28 +97,29 @@ func failure(err error) *Outcome {
 	return &Outcome{Problem: err.Error(), Errno: errno}
 }
 
-// openOutput returns what the command prints to. finish writes out the rest.
-func openOutput(log string, secrets mask.Mask) (output *os.File, finish func(), err error) {
+// openOutput returns what the command prints to. finish writes out the rest, and gives Outcome.Unlogged.
+func openOutput(log string, secrets mask.Mask) (output *os.File, finish func() string, err error) {
 	if log == "" {
 		output, err = os.OpenFile(os.DevNull, os.O_WRONLY, 0)
-		return output, func() {}, err
+		return output, func() string { return "" }, err
 	}
 	printed, output, err := os.Pipe()
 	if err != nil {
 		return nil, nil, err
 	}
-	copied := make(chan struct{})
+	copied, writer := make(chan struct{}), applog.NewWriter(log)
 	go func() {
 		defer close(copied)
-		masked := secrets.Writer(applog.NewWriter(log))
+		masked := secrets.Writer(writer)
 		copyOutput(masked, printed)
 		_ = masked.Flush()
 	}()
-	finish = func() {
+	finish = func() string {
 		output.Close()
 		// A process that is not the command's may have been handed the pipe.
 		_ = printed.SetReadDeadline(time.Now().Add(2 * time.Second))
 		<-copied
+		return writer.Unwritten()
 	}
 	// Whichever user the command becomes can open it again, as /dev/stderr.
 	return output, finish, output.Chmod(0o666)

@@ -129,6 +129,8 @@ type Outcome struct {
 	TimedOut bool
 	// Interrupted is set if the shim was told to stop it before it had ended.
 	Interrupted bool
+	// Unlogged is the end of its output, if the disk did not take that.
+	Unlogged string
 }
 
 // endingSuffix names an empty file beside the outcome's, for an agent that has no pipe to the shim.
