@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"lodestar/internal/content/upload"
+	"lodestar/internal/platform/bulk"
 	"lodestar/internal/platform/certs"
 	"lodestar/internal/platform/lan"
 	"lodestar/internal/platform/retryafter"
@@ -108,7 +109,7 @@ func NewClient(config ClientConfig) (*Client, error) {
 	}
 	client.http = &http.Client{Transport: bearer{token: strings.TrimSpace(config.Token), Transport: &http.Transport{
 		Proxy:               http.ProxyFromEnvironment,
-		DialContext:         (&net.Dialer{Timeout: 5 * time.Second}).DialContext,
+		DialContext:         bulk.Dial((&net.Dialer{Timeout: 5 * time.Second}).DialContext),
 		TLSClientConfig:     secure,
 		TLSHandshakeTimeout: 10 * time.Second,
 		ForceAttemptHTTP2:   true,

@@ -145,6 +145,7 @@ To learn the design, begin with [custody](custody-by-state.md), [scheduling](sch
 - [Nine known bugs of machines](machines-known-bugs.md)
 - [An agent's work follows the change](agents-trees.md)
 - [The machines' share of a delivery](machines-share.md)
+- [The way of the bytes, from the client to each machine](the-bytes-way.md)
 - [Urgent work first, and stages that overlap](overlap-at-a-site.md)
 - [A slow disk delays only bulk](slow-disks.md)
 - [Machines decode for their controllers](lending.md)

@@ -13,6 +13,7 @@ import (
 	"lodestar/internal/content/depot/ondisk"
 	"lodestar/internal/dtn/tunnel"
 	"lodestar/internal/node/config"
+	"lodestar/internal/platform/bulk"
 	"lodestar/internal/platform/disk"
 	"lodestar/internal/platform/disk/pebblekv"
 	"lodestar/internal/platform/lan"
@@ -95,7 +96,7 @@ func (p *process) siteClient() *http.Client {
 
 func (p *process) transport(secure *tls.Config) *http.Transport {
 	return &http.Transport{
-		DialContext: p.host.Dial, TLSClientConfig: secure, DisableCompression: true,
+		DialContext: bulk.Dial(p.host.Dial), TLSClientConfig: secure, DisableCompression: true,
 		MaxIdleConnsPerHost: 4, IdleConnTimeout: 30 * time.Second, TLSHandshakeTimeout: 10 * time.Second,
 	}
 }
@@ -156,7 +157,7 @@ func (p *process) serve(address spec.Address, secure *tls.Config, handler http.H
 		return err
 	}
 	if secure != nil {
-		listener = tls.NewListener(listener, secure)
+		listener = tls.NewListener(bulk.Listener{Listener: listener}, secure)
 	}
 	server := &http.Server{
 		Handler: handler, ReadHeaderTimeout: 30 * time.Second, IdleTimeout: 2 * time.Minute,
