@@ -16,7 +16,7 @@ import (
 	"lodestar/internal/platform/disk/files"
 )
 
-// A pack is a run of records, with holes where chunks were collected:
+// A pack is a run of records, with holes where chunks were collected, and perhaps zeros at its end:
 //
 //	"LSC1" size(4) sum(32) bytes
 //
@@ -61,6 +61,29 @@ func (p *pack) indexPath() string { return p.path + ".index" }
 func appendRecord(out []byte, chunk release.Chunk, data []byte) []byte {
 	out = binary.LittleEndian.AppendUint32(append(out, recordMagic...), chunk.Size)
 	return append(append(out, chunk.Sum[:]...), data...)
+}
+
+const (
+	// From strideFrom on, a pack's file grows by whole strides. The kernel then caches it in pages of that size,
+	// which takes two thirds of the time that records of odd lengths do. Larger ones were slower.
+	stride, strideFrom = 256 << 10, 4 << 20
+)
+
+// recordBuffer has room for a record, and the zeros up to the end of its stride.
+type recordBuffer [headerSize + release.MaxChunk + stride]byte
+
+// extend writes a record, which lies in a recordBuffer, after the last.
+func (p *pack) extend(record []byte) error {
+	end := p.size + int64(len(record))
+	if p.size >= strideFrom && end < packSize && end/stride > p.size/stride {
+		padded := record[:len(record)+int(stride-end%stride)]
+		clear(padded[len(record):])
+		if _, err := p.file.WriteAt(padded, p.size); err == nil {
+			return nil
+		} // A disk that is nearly full may still take the record alone.
+	}
+	_, err := p.file.WriteAt(record, p.size)
+	return err
 }
 
 // load returns the pack's chunks, all of them durable.

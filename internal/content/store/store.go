@@ -308,7 +308,7 @@ func (s *Store) index(p *pack, records []record) {
 	}
 }
 
-var recordBuffers = sync.Pool{New: func() any { return new([headerSize + release.MaxChunk]byte) }}
+var recordBuffers = sync.Pool{New: func() any { return new(recordBuffer) }}
 
 // Put implements release.Sink. The chunk becomes durable with the next Commit,
 // and stays until then if a lease is open. It waits for a disk that has fallen behind.
@@ -316,7 +316,7 @@ func (s *Store) Put(chunk release.Chunk, data []byte) error {
 	if s.use(chunk) {
 		return nil
 	}
-	buf := recordBuffers.Get().(*[headerSize + release.MaxChunk]byte)
+	buf := recordBuffers.Get().(*recordBuffer)
 	defer recordBuffers.Put(buf)
 	encoded, quick := appendRecord(buf[:0], chunk, data), release.QuickSumOf(data)
 
@@ -329,7 +329,7 @@ func (s *Store) Put(chunk release.Chunk, data []byte) error {
 	if err != nil {
 		return err
 	}
-	if _, err := p.file.WriteAt(encoded, p.size); err != nil {
+	if err := p.extend(encoded); err != nil {
 		return err
 	}
 	r := record{chunk, uint32(p.size)}

@@ -278,3 +278,23 @@ func TestAManifestThatACallerHasChangedIsNotCommitted(t *testing.T) {
 		t.Error("it was stored under the id that it had")
 	}
 }
+
+func TestAPackThatGrowsByStridesKeepsEveryChunkThroughACrash(t *testing.T) {
+	dir := t.TempDir()
+	s := open(t, dir)
+	var releases []*release.Manifest
+	for seed := range byte(strideFrom/fileSize + 5) {
+		releases = append(releases, add(t, s, seed))
+	}
+	info, err := os.Stat(filepath.Join(dir, "packs", packName(0)))
+	ok(t, err)
+	if info.Size()%stride != 0 || info.Size() > s.active.size+stride {
+		t.Errorf("the file has %d bytes, for records of %d", info.Size(), s.active.size)
+	}
+	after := open(t, filestest.Crash(t, dir))
+	for i, m := range releases {
+		if !whole(s, m) || !whole(after, m) {
+			t.Errorf("release %d is not whole", i)
+		}
+	}
+}
