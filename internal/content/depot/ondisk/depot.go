@@ -108,6 +108,7 @@ func open(config Config, batch int) (*Depot, error) {
 	if d.store, err = store.Open(filepath.Join(config.Dir, "store"), d.audit.raise); err != nil {
 		return nil, err
 	}
+	d.passing = passing{inMemory: passingBytes, spill: spill{dir: config.Dir, room: d.Room}}
 	d.ctx, d.cancel = context.WithCancel(context.Background())
 	d.collectAgain = time.AfterFunc(resumeLook, d.collect.raise)
 	d.sweepAgain = time.AfterFunc(0, func() {
@@ -128,6 +129,7 @@ func open(config Config, batch int) (*Depot, error) {
 func (d *Depot) Close() error {
 	d.cancel()
 	d.workers.Wait()
+	d.passing.forget()
 	return d.store.Close()
 }
 

@@ -5,13 +5,11 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
-	"slices"
 	"sync"
 	"time"
 
 	"github.com/klauspost/compress/s2"
 
-	"lodestar/internal/content/digest"
 	"lodestar/internal/content/release"
 	"lodestar/internal/platform/lan"
 )
@@ -170,58 +168,4 @@ func (p *paces) note(peer lan.Peer, bytes int64, took time.Duration) {
 		at = pace{began: time.Now()}
 	}
 	p.of[peer] = pace{at.bytes + bytes, at.took + took, at.began, at.fast || float64(bytes) > slowStream*fetchStreams*took.Seconds()}
-}
-
-const (
-	passingBytes = 32 << 20
-	passingLife  = 5 * time.Second
-)
-
-// passing keeps the records that an agent has just received, while another is behind it in line.
-// They go on as they came, so a chunk is read and packed once for a whole chain.
-type passing struct {
-	mu sync.Mutex
-	// records is nil unless a chunk has been asked for within passingLife.
-	records map[digest.Sum]record
-	order   []digest.Sum
-	bytes   int
-	expiry  *time.Timer
-}
-
-// asked follows each request for chunks.
-func (p *passing) asked() {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.records == nil {
-		p.records = map[digest.Sum]record{}
-	}
-	if p.expiry == nil {
-		p.expiry = time.AfterFunc(passingLife, p.forget)
-	}
-	p.expiry.Reset(passingLife)
-}
-
-func (p *passing) forget() {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.records, p.order, p.bytes = nil, nil, 0
-}
-
-func (p *passing) add(sum digest.Sum, r record) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.records == nil || p.records[sum] != nil {
-		return
-	}
-	p.records[sum], p.order, p.bytes = slices.Clone(r), append(p.order, sum), p.bytes+len(r)
-	for ; p.bytes > passingBytes; p.order = p.order[1:] {
-		p.bytes -= len(p.records[p.order[0]])
-		delete(p.records, p.order[0])
-	}
-}
-
-func (p *passing) get(sum digest.Sum) record {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return p.records[sum]
 }

@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"lodestar/internal/content/digest"
 	"lodestar/internal/content/release"
 	"lodestar/internal/platform/lan"
 	"lodestar/internal/protocol/wire"
@@ -49,7 +48,7 @@ func TestPackedChunksPassDownALineAndReachAnOlderProgramPlain(t *testing.T) {
 	controller, first, second := site[0], site[3], site[4]
 	m := plantText(t, controller, size)
 	first.paces.note(lan.Replica(0), paceSample, time.Hour)
-	first.passing.records = map[digest.Sum]record{}
+	first.passing.asked()
 	ok(t, first.pullChunks(t.Context(), lan.Replica(0), m.ID(), m.Chunks()))
 	ask := func(query string) []byte {
 		response, err := second.request(t.Context(), time.Hour, lan.Machine(0), http.MethodPost, "chunks/"+m.ID().String()+query, wire.Encode(m.Chunks()))

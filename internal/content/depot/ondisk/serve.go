@@ -1,9 +1,12 @@
 package ondisk
 
 import (
+	"bufio"
+	"context"
 	"io"
 	"net/http"
 	"strconv"
+	"sync"
 
 	"lodestar/internal/content/digest"
 	"lodestar/internal/content/release"
@@ -64,17 +67,26 @@ func (d *Depot) serveChunks(w http.ResponseWriter, r *http.Request, id digest.Su
 	}
 	buffers, asked := bufferPool.Get().(*buffers), packing(r.URL.Query().Get(packingKey))
 	defer bufferPool.Put(buffers)
+	out := answerPool.Get().(*bufio.Writer)
+	defer answerPool.Put(out)
+	out.Reset(w)
+	defer out.Reset(nil)
+	flush := func() { _, _ = out.Flush(), http.NewResponseController(w).Flush() } // the next write meets any failure
 	for _, chunk := range chunks {
-		d.awaitChunk(w, r, id, chunk)
-		if _, err := w.Write(buffers.recordOf(chunk, d.passing.get(chunk.Sum), d.store, asked)); err != nil {
+		d.awaitChunk(r.Context(), id, chunk, flush)
+		if _, err := out.Write(buffers.recordOf(chunk, d.passing.take(chunk.Sum, buffers.packed), d.store, asked)); err != nil {
 			return
 		}
 	}
+	_ = out.Flush() // the asker has gone
 }
+
+// answerPool gathers records, since each write to a response takes two system calls.
+var answerPool = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, 240<<10) }}
 
 // awaitChunk holds an agent's answer while its own fetch may yet bring the
 // chunk. Replicas never wait, since two of them could wait for each other.
-func (d *Depot) awaitChunk(w http.ResponseWriter, r *http.Request, id digest.Sum, chunk release.Chunk) {
+func (d *Depot) awaitChunk(ctx context.Context, id digest.Sum, chunk release.Chunk, flush func()) {
 	if !d.config.Self.Machine || d.store.Arrival(chunk) == nil {
 		return
 	}
@@ -82,13 +94,13 @@ func (d *Depot) awaitChunk(w http.ResponseWriter, r *http.Request, id digest.Sum
 	if fetching == nil {
 		return
 	}
-	_ = http.NewResponseController(w).Flush()
+	flush()
 	for arrival := d.store.Arrival(chunk); arrival != nil; arrival = d.store.Arrival(chunk) {
 		select {
 		case <-arrival:
 		case <-fetching:
 			return
-		case <-r.Context().Done():
+		case <-ctx.Done():
 			return
 		}
 	}
