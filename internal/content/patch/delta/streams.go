@@ -9,6 +9,7 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
+	"lodestar/internal/content/patch/brisk"
 	"lodestar/internal/content/patch/lzma"
 	"lodestar/internal/content/patch/offheap"
 	"lodestar/internal/content/patch/version"
@@ -33,6 +34,9 @@ const (
 // streamBlock is how much of a stream is one frame, and so one core's work. A frame is
 // zstd's, or from version.Fourth a block of package lzma, which its first byte tells.
 const streamBlock = lzma.MaxBlock
+
+// This does not compile unless package brisk takes a whole block.
+const _ uint = brisk.MaxFrame - streamBlock
 
 type streams [streamCount][]byte
 

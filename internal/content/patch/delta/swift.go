@@ -10,6 +10,7 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
+	"lodestar/internal/content/patch/brisk"
 	"lodestar/internal/content/patch/exe"
 	"lodestar/internal/content/patch/lzma"
 	"lodestar/internal/content/patch/match"
@@ -30,6 +31,8 @@ const (
 	leastSegment = 16
 	// A segment of settledLength moves the offset from which later ones count, and a shorter one is a detour.
 	settledLength = 256
+	// leastBrisk is the shortest stream for package brisk, which spends some bytes on tables in every block.
+	leastBrisk = 256 << 10
 )
 
 // mostSwift bounds a swift delta's sources and targets together.
@@ -99,6 +102,8 @@ func encodeSwift(ctx context.Context, w io.Writer, u Unit, o Options) ([]Cost, e
 			return nil, err
 		} else if o.Dense && !allRandom(raw) {
 			return lzma.Compress(offheap.Spill[byte](s.memory, len(raw))[:0], raw, s.pause), nil
+		} else if o.Raw && len(raw) >= leastBrisk {
+			return brisk.Compress(offheap.Spill[byte](s.memory, brisk.Bound(len(raw)))[:0], raw), nil
 		}
 		return compress(s.memory, raw, level, streamBlock)
 	})
