@@ -231,10 +231,10 @@ func (a *Agent) retain() {
 		return
 	}
 	a.retained = releases
-	a.config.Depot.Retain(releases)
 	for _, name := range slices.Sorted(maps.Keys(a.config.Runtimes)) {
 		a.config.Runtimes[name].Retain(releases)
 	}
+	a.config.Depot.Retain(releases) // last, since a runtime may hold a release whose tree it makes a spare of
 }
 
 func (a *Agent) host() string {

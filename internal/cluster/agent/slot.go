@@ -98,6 +98,7 @@ type slot struct {
 	trial             trial
 	fetch             *preparation
 	recycled          recycled
+	spared            spared
 	hook              *hook
 	metering          *metering
 	// heardOf is what other machines knew of the app, when no controller was in reach.
@@ -176,6 +177,7 @@ func (s *slot) changed() {
 		s.stepConfirmation()
 		s.stepMetering()
 		followLines(s)
+		keepSpare(s)
 		s.agent.retain()
 		s.publish()
 	})

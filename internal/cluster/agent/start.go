@@ -2,6 +2,8 @@ package agent
 
 import (
 	"errors"
+	"maps"
+	"slices"
 	"syscall"
 	"time"
 
@@ -186,6 +188,11 @@ func (s *slot) prepareFrom(p *preparation, next int, done func(error)) {
 // dropSpares makes room on a full disk. The releases that it gives up only save
 // a rollback its fetch, and the controllers still have them.
 func (a *Agent) dropSpares() {
+	for _, name := range slices.Sorted(maps.Keys(a.config.Runtimes)) {
+		if recycler, ok := as[Recycler](a.config.Runtimes[name]); ok {
+			recycler.DropSpares()
+		}
+	}
 	for _, s := range a.sorted() {
 		if !s.Previous.IsZero() || len(s.PreviousUsed) > 0 {
 			s.Previous, s.PreviousUsed, s.edited = digest.Sum{}, nil, true

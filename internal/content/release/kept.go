@@ -29,8 +29,6 @@ type Kept struct {
 	Manifest *Manifest
 	// Intact reports whether nobody writes to such a file.
 	Intact func(Entry) bool
-	// Spare, if set, is another that nothing uses any more. Its files may be moved to the new tree.
-	Spare *Kept
 }
 
 // sources maps each of a release's entries to the kept one with its bytes and mode, or to -1. One that has
@@ -121,30 +119,6 @@ func (t twins) each(ctx context.Context, visit func(index int, from, to *folder,
 	})
 }
 
-// move takes them from a spare tree, and marks them. Each gets a new time, since the
-// release between may have had other bytes there. The rest are left to be written.
-func (t twins) move(ctx context.Context, moved []bool) error {
-	owner := uint32(os.Geteuid())
-	return t.each(ctx, func(index int, from, to *folder, sparePath string) error {
-		path := t.m.entries[index].Path
-		dir, name, err := to.enter(path)
-		if err != nil {
-			return err
-		}
-		var stat unix.Stat_t
-		spareDir, spareName, err := from.enter(sparePath)
-		if err != nil || unix.Fstatat(spareDir, spareName, &stat, unix.AT_SYMLINK_NOFOLLOW) != nil {
-			return nil //nolint:nilerr // It is written instead.
-		}
-		isOwnFile := stat.Mode&unix.S_IFMT == unix.S_IFREG && stat.Nlink == 1 && stat.Uid == owner
-		moved[index] = isOwnFile && unix.Renameat(spareDir, spareName, dir, name) == nil
-		if !moved[index] {
-			return nil
-		}
-		return to.about("date", path, unix.UtimesNanoAt(dir, name, nil, unix.AT_SYMLINK_NOFOLLOW))
-	})
-}
-
 // clone makes the large ones that the file system can give the kept file's blocks, as XFS and Btrfs can, and marks them. The rest are left to be written.
 func (t twins) clone(ctx context.Context, made []bool) error {
 	err := t.each(ctx, func(index int, from, to *folder, keptPath string) error {
@@ -176,18 +150,29 @@ func (t twins) clone(ctx context.Context, made []bool) error {
 
 var errNoClones = errors.New("the file system clones no files")
 
-// keepTimes gives each the time of the kept file, so that caches which go by that stay good.
-func (t twins) keepTimes(ctx context.Context) error {
-	return t.each(ctx, func(index int, from, to *folder, keptPath string) error {
-		var stat unix.Stat_t
-		dir, name, err := from.enter(keptPath)
-		if err != nil || unix.Fstatat(dir, name, &stat, unix.AT_SYMLINK_NOFOLLOW) != nil {
-			return nil //nolint:nilerr // A new time only costs those caches.
-		}
-		path := t.m.entries[index].Path
-		if dir, name, err = to.enter(path); err != nil {
-			return err
-		}
-		return to.about("date", path, unix.UtimesNanoAt(dir, name, []unix.Timespec{stat.Atim, stat.Mtim}, unix.AT_SYMLINK_NOFOLLOW))
+// date gives each twin the time of the kept file, so that caches which go by that stay good. Any other
+// file that was there already gets a new time, since the kept release may have other bytes at its path.
+func (t *layout) date(ctx context.Context, twins twins) error {
+	return eachSpan(ctx, t.m, func() (func(span) error, func()) {
+		from, to := &folder{root: twins.keptRoot}, &folder{root: t.root}
+		return func(s span) error {
+			var times []unix.Timespec // the present
+			path, was := t.m.entries[s.index].Path, t.times[s.index]
+			switch isTwin := twins.keptRoot != nil && twins.sources[s.index] >= 0; {
+			case !s.last, !isTwin && was == 0:
+				return nil
+			case isTwin:
+				stat, err := from.stat(twins.kept.Manifest.entries[twins.sources[s.index]].Path)
+				if err != nil || stat.Mtim.Nano() == was {
+					return nil //nolint:nilerr // Another time only costs those caches.
+				}
+				times = []unix.Timespec{stat.Atim, stat.Mtim}
+			}
+			dir, name, err := to.enter(path)
+			if err != nil {
+				return err
+			}
+			return to.about("date", path, unix.UtimesNanoAt(dir, name, times, unix.AT_SYMLINK_NOFOLLOW))
+		}, func() { from.close(); to.close() }
 	})
 }

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"lodestar/internal/platform/disk/files"
 	"lodestar/internal/platform/urgency"
 )
 
@@ -24,8 +25,8 @@ type span struct {
 	index  int
 	offset int64
 	chunks []Chunk
-	// whole is true if it is all of its file, and last if it ends that.
-	whole, last bool
+	// last is true if it ends its file.
+	last bool
 }
 
 const (
@@ -60,10 +61,20 @@ func (m *Manifest) tasks() (tasks []task) {
 	return tasks
 }
 
+type oneCoreKey struct{}
+
+// onOneCore keeps an eachSpan to one goroutine.
+func onOneCore(ctx context.Context) context.Context {
+	return context.WithValue(ctx, oneCoreKey{}, true)
+}
+
 // eachSpan works on all of a release's entries. newWorker is called for each goroutine.
 func eachSpan(ctx context.Context, m *Manifest, newWorker func() (work func(span) error, end func())) error {
 	group, ctx := errgroup.WithContext(ctx)
 	tasks, lanes := m.tasks(), workers()
+	if ctx.Value(oneCoreKey{}) != nil {
+		lanes = 1
+	}
 	// Consecutive turns are far apart in the release, since Linux makes one name at a time in a directory.
 	stride := (len(tasks) + lanes - 1) / lanes
 	var turns atomic.Int64
@@ -89,7 +100,7 @@ func (m *Manifest) do(t task, work func(span) error) (err error) {
 		return work(t.span)
 	}
 	for i := t.index; i < t.end && err == nil; i++ {
-		err = work(span{index: i, chunks: m.entries[i].Chunks, whole: true, last: true})
+		err = work(span{index: i, chunks: m.entries[i].Chunks, last: true})
 	}
 	return err
 }
@@ -125,6 +136,26 @@ func (c *folder) open(name string, flags int, mode uint32) (int, error) {
 	return uninterrupted(func() (int, error) {
 		return unix.Openat(dir, base, flags|unix.O_NOFOLLOW|unix.O_NONBLOCK|unix.O_CLOEXEC, mode)
 	})
+}
+
+func (c *folder) stat(name string) (stat unix.Stat_t, err error) {
+	dir, base, err := c.enter(name)
+	if err == nil {
+		err = unix.Fstatat(dir, base, &stat, unix.AT_SYMLINK_NOFOLLOW)
+	}
+	return stat, err
+}
+
+// remove deletes whatever is at a path.
+func (c *folder) remove(name string) error {
+	dir, base, err := c.enter(name)
+	if err != nil {
+		return err
+	}
+	if err := unix.Unlinkat(dir, base, 0); err == nil || errors.Is(err, unix.ENOENT) {
+		return nil
+	}
+	return files.RemoveIn(c.root, name)
 }
 
 func (c *folder) close() {

@@ -56,7 +56,11 @@ func openNative(config Config) (n *native, err error) {
 		n.derive(app, id, dir, runAs)
 		return n.install(id, dir, runAs)
 	}
-	if n.Tree, err = appdir.OpenPerApp(config.Loop, config.Dir, install); err != nil {
+	copier := config.Copier
+	if uid, _, err := lookUp(config.User); err != nil || uid == os.Geteuid() { // derive passes over such apps
+		copier = nil
+	}
+	if n.Tree, err = appdir.OpenPerApp(config.Loop, config.Dir, install, copier); err != nil {
 		return nil, err
 	}
 	n.Sweep(n.Path("tmp"), n.Clean)
@@ -75,7 +79,6 @@ func openNative(config Config) (n *native, err error) {
 		// Its apps have its user, and could otherwise read its keys from its memory.
 		return n, unix.Prctl(unix.PR_SET_DUMPABLE, 0, 0, 0, 0)
 	}
-	n.Recycles = config.Derive != nil && uid > 0
 	n.closeShared()
 	n.path = strings.Join(slices.DeleteFunc(filepath.SplitList(os.Getenv("PATH")), func(folder string) bool {
 		return !filepath.IsAbs(folder) || outermostBarrier(folder, uid) != ""
@@ -107,8 +110,8 @@ func (n *native) derive(app string, id digest.Sum, dir string, runAs account) {
 			kept, newest = release.Laid{Release: other, Dir: keptDir}, info.ModTime()
 		}
 	}
-	if kept.Dir != "" {
-		n.Warn("cannot lay a release out beside the last", n.config.Derive(id, dir, kept, n.Spare(dir), runAs.uid, runAs.gid))
+	if spare := n.Spare(dir); kept.Dir != "" || spare.Dir != "" {
+		n.Warn("cannot lay a release out beside the last", n.config.Derive(id, dir, kept, spare, runAs.uid, runAs.gid))
 	}
 }
 

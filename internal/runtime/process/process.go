@@ -33,8 +33,10 @@ type Config struct {
 	// Install makes dir hold exactly a release's files, readable by a user. It
 	// is called off the loop.
 	Install func(release digest.Sum, dir string, uid, gid int) error
+	// Copier, if set, makes the spare trees for Derive.
+	Copier appdir.Copier
 	// Derive, if set, makes a dir that Install will find right, in which the files that kept
-	// has too keep their times. It may take files from spare. It is called off the loop, and only for a user who cannot write to those.
+	// has too keep their times. It may use up spare. It is called off the loop, and only for a user who cannot write to those.
 	Derive func(id digest.Sum, dir string, kept, spare release.Laid, uid, gid int) error
 	// Share is Install for files that anyone may read and nobody may write. keptDir, if there is one, is as for Derive.
 	Share func(release digest.Sum, dir string, kept digest.Sum, keptDir string) error

@@ -14,6 +14,7 @@
 //	OWN/layers/         what containers' releases share
 //	OWN/instances/ID    a live instance's record
 //	OWN/run/ID          its configuration files, its /etc/passwd and its outcome
+//	OWN/trash/          what is being deleted, and each app's spare tree
 //	OWN/ballast         room for records, so that a rollback starts on a full disk
 //
 // All runtimes share DIR, so an app keeps its data when it changes runtime.
@@ -53,8 +54,6 @@ type Tree struct {
 	// set, is called off the loop after a release's directory has gone. They are set before any use.
 	Parts     func(dir string) []string
 	OnDiscard func()
-	// Recycles is set, likewise, if its install takes files from a Spare.
-	Recycles bool
 
 	loop     loop.Loop
 	dir, own string
@@ -68,8 +67,9 @@ type Tree struct {
 	// shown has the number of the log that Tail reads for each app.
 	shown map[string]int
 	seals seals
-	// spares has a release.Laid for each directory whose install has been given one.
-	spares sync.Map
+	// spares is nil unless its install makes use of one. given has the *spare of each directory whose install has been given one.
+	spares *spares
+	given  sync.Map
 }
 
 // Open makes the directories, and empties the trash. own is relative to dir.
@@ -78,8 +78,13 @@ func Open(l loop.Loop, dir, own string, install Install) (*Tree, error) {
 }
 
 // OpenPerApp opens DIR itself, for a runtime whose apps each need their own copy of a release.
-func OpenPerApp(l loop.Loop, dir string, install func(app string, release digest.Sum, dir string) error) (*Tree, error) {
-	return open(&Tree{loop: l, dir: dir, install: install, perApp: true})
+// It has a Copier if its install makes use of a Spare.
+func OpenPerApp(l loop.Loop, dir string, install func(app string, release digest.Sum, dir string) error, copier Copier) (*Tree, error) {
+	s := &Tree{loop: l, dir: dir, install: install, perApp: true}
+	if copier != nil {
+		s.spares = newSpares(s, copier)
+	}
+	return open(s)
 }
 
 func open(s *Tree) (*Tree, error) {
@@ -108,7 +113,9 @@ func open(s *Tree) (*Tree, error) {
 	s.ballast = ballast.At(s.Own("ballast"), ballastSize)
 	trash, _ := os.ReadDir(s.Own("trash")) // it only costs space
 	for _, entry := range trash {
-		s.Warn("cannot empty the trash", release.Remove(s.Own("trash", entry.Name())))
+		if s.spares == nil || !s.spares.find(entry.Name()) {
+			s.Warn("cannot empty the trash", release.Remove(s.Own("trash", entry.Name())))
+		}
 	}
 	return s, nil
 }
@@ -157,6 +164,7 @@ func (s *Tree) Prepare(app string, id digest.Sum, done func(error)) {
 
 func (s *Tree) prepare(app string, id digest.Sum, dir string) {
 	answered := s.preparing[dir]
+	s.giveSpare(app, dir)
 	var err error
 	s.loop.Go(func() {
 		s.ballast.Restore()
@@ -247,6 +255,9 @@ func (s *Tree) Retain(releases []digest.Sum) {
 			continue
 		}
 		s.Forget(dir)
+		if s.spares != nil && s.spares.adopt(id, dir) {
+			continue
+		}
 		trash := s.newTrash()
 		s.Warn("cannot discard a release", os.Rename(dir, trash))
 		s.loop.Go(func() {

@@ -3,14 +3,16 @@ package appdir
 import (
 	"os"
 
+	"lodestar/internal/cluster/agent"
 	"lodestar/internal/content/digest"
 	"lodestar/internal/content/release"
 )
 
-// Recycle implements agent.Recycler. The spare's directory moves on the loop, as in Retain.
-func (s *Tree) Recycle(app string, spare, next digest.Sum) (taken bool) {
-	from, dir := s.ReleaseFor(app, spare), s.ReleaseFor(app, next)
-	if _, err := os.Lstat(dir); err == nil || !s.Recycles || s.preparing[from] != nil || s.preparing[dir] != nil {
+// Recycle implements agent.Recycler. It takes nothing if the app's spare tree will do as well.
+// The directory moves on the loop, as in Retain.
+func (s *Tree) Recycle(app string, old, next digest.Sum) (taken bool) {
+	from, dir := s.ReleaseFor(app, old), s.ReleaseFor(app, next)
+	if s.spares == nil || s.spares.isStocked(app) || exists(dir) || s.preparing[from] != nil || s.preparing[dir] != nil {
 		return false
 	}
 	s.Forget(from)
@@ -18,21 +20,56 @@ func (s *Tree) Recycle(app string, spare, next digest.Sum) (taken bool) {
 	if os.Rename(from, trash) != nil { // it may never have been laid out here
 		return false
 	}
-	s.spares.Store(dir, release.Laid{Release: spare, Dir: trash})
+	s.given.Store(dir, s.spares.newSpare(release.Laid{Release: old, Dir: trash}))
 	return true
 }
 
-// Spare is the tree that the install of a directory may take files from, or the zero value.
+// KeepSpare implements agent.Recycler.
+func (s *Tree) KeepSpare(app string, wanted agent.Spare) {
+	if s.spares != nil {
+		s.spares.want(app, wanted)
+	}
+}
+
+// DropSpares implements agent.Recycler.
+func (s *Tree) DropSpares() {
+	if s.spares != nil {
+		s.spares.giveWay()
+	}
+}
+
+// giveSpare lets the install of a new directory have its app's spare tree.
+func (s *Tree) giveSpare(app, dir string) {
+	if _, given := s.given.Load(dir); !given && s.spares != nil && s.spares.byApp[app] != nil && !exists(dir) {
+		s.given.Store(dir, s.spares.take(app))
+	}
+}
+
+// Spare is the tree that the install of a directory may use up, or the zero value. It is called off the loop.
 func (s *Tree) Spare(dir string) release.Laid {
-	stored, _ := s.spares.Load(dir)
-	spare, _ := stored.(release.Laid)
-	return spare
+	stored, given := s.given.Load(dir)
+	if !given {
+		return release.Laid{}
+	}
+	taken := stored.(*spare)
+	taken.work.Wait()
+	// It is about to stop being what its name says.
+	unnamed := taken.Dir + unnamedSuffix
+	if os.Rename(taken.Dir, unnamed) != nil {
+		return release.Laid{}
+	}
+	taken.Dir = unnamed
+	return taken.Laid
 }
 
 // dropSpare deletes what an install has left of it.
 func (s *Tree) dropSpare(dir string) {
-	if spare := s.Spare(dir); spare.Dir != "" {
-		s.spares.Delete(dir)
-		s.loop.Go(func() { s.Warn("cannot delete a release", release.Remove(spare.Dir)) }, func() {})
+	if stored, given := s.given.LoadAndDelete(dir); given {
+		s.spares.discard(stored.(*spare))
 	}
+}
+
+func exists(path string) bool {
+	_, err := os.Lstat(path)
+	return err == nil
 }

@@ -7,10 +7,12 @@ import (
 	"path/filepath"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"lodestar/internal/content/digest"
 	"lodestar/internal/content/filetree"
 	"lodestar/internal/content/release"
+	"lodestar/internal/content/store"
 	"lodestar/internal/platform/disk/files"
 	"lodestar/internal/platform/urgency"
 )
@@ -86,9 +88,8 @@ func (d *Depot) asShared(id digest.Sum) (*release.Manifest, error) {
 	return m.AsShared()
 }
 
-// Derive lays a release out in a new dir, as Install would, beside two that Install has laid out.
-// The files that kept has too keep their times, and may be clones. Those that spare has, if there is
-// one, are taken from it. It checks none of those, so Install must follow.
+// Derive lays a release out in a new dir, as Install would, beside a tree that Install has laid out. The files that kept has
+// too keep their times, and may be clones. A spare, if there is one, is amended and becomes dir. It checks no file of either, so Install must follow.
 func (d *Depot) Derive(id digest.Sum, dir string, kept, spare release.Laid, uid, gid int) error {
 	defer d.store.Hold(id)()
 	defer d.installs.take(dir)()
@@ -96,18 +97,44 @@ func (d *Depot) Derive(id digest.Sum, dir string, kept, spare release.Laid, uid,
 	if err != nil {
 		return err
 	}
-	asKept := func(tree release.Laid) release.Kept {
-		old, _ := d.asInstalled(tree.Release) // without it, the files are written
-		return release.Kept{Dir: tree.Dir, Manifest: old, Intact: func(e release.Entry) bool { return e.Mode&0o022 == 0 && !isHandedOver(e) }}
-	}
-	beside := asKept(kept)
-	if spare.Dir != "" {
-		beside.Spare = new(asKept(spare))
-	}
-	if err := d.rewrite(id, dir, m, beside); err != nil {
-		return err
+	beside := asKept(d, kept)
+	if amend(d, id, dir, m, asKept(d, spare), beside) != nil {
+		if spare.Dir != "" {
+			_ = release.Remove(spare.Dir) // it only costs room
+		}
+		if err := d.rewrite(id, dir, m, beside); err != nil {
+			return err
+		}
 	}
 	return handOver(dir, m, uid, gid)
+}
+
+// asKept has no Manifest if the release is not here. Its files are then written.
+func asKept(d *Depot, tree release.Laid) release.Kept {
+	kept := release.Kept{Dir: tree.Dir, Intact: isIntact}
+	if tree.Dir != "" {
+		kept.Manifest, _ = d.asInstalled(tree.Release)
+	}
+	return kept
+}
+
+// isIntact reports whether an installed file is one that its app cannot write to.
+func isIntact(entry release.Entry) bool { return entry.Mode&0o022 == 0 && !isHandedOver(entry) }
+
+// amend makes a spare tree into dir, which is then closed to other users, and has the time at which it was laid out.
+func amend(d *Depot, id digest.Sum, dir string, m *release.Manifest, spare, kept release.Kept) error {
+	if spare.Manifest == nil {
+		return store.ErrNoManifest
+	}
+	ctx, end := d.work(d.ctx, id.Short())
+	defer end()
+	if err := release.Amend(ctx, spare, m, release.Writing{Source: d.store, Kept: kept}); err != nil {
+		return err
+	}
+	if err := errors.Join(os.Chmod(spare.Dir, 0o700), os.Chtimes(spare.Dir, time.Time{}, time.Now())); err != nil {
+		return err
+	}
+	return os.Rename(spare.Dir, dir)
 }
 
 func (d *Depot) asInstalled(id digest.Sum) (*release.Manifest, error) {
@@ -177,7 +204,7 @@ func (d *Depot) rewrite(id digest.Sum, dir string, m *release.Manifest, kept rel
 	if err := errors.Join(os.MkdirAll(filepath.Dir(draft), 0o755), os.Mkdir(draft, 0o700)); err != nil {
 		return err
 	}
-	err := release.WriteBeside(ctx, draft, m, d.store, kept)
+	err := release.WriteBeside(ctx, draft, m, release.Writing{Source: d.store, Kept: kept})
 	if err == nil {
 		err = files.Merge(draft, dir)
 	}

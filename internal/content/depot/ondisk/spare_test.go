@@ -1,6 +1,7 @@
 package ondisk
 
 import (
+	"context"
 	"errors"
 	"os"
 	"slices"
@@ -31,7 +32,10 @@ func TestAReleaseTakesItsUnchangedFilesFromASpareTree(t *testing.T) {
 		was := map[string]os.FileInfo{}
 		for _, name := range names {
 			ok(t, errors.Join(os.Chtimes(spare.Dir+"/"+name, long, long), os.Chtimes(kept.Dir+"/"+name, long, long)))
-			was[name], _ = os.Stat(spare.Dir + "/" + name)
+			held, err := os.Open(spare.Dir + "/" + name) // so that no new file gets its inode's number
+			ok(t, err)
+			defer held.Close()
+			was[name], _ = held.Stat()
 		}
 		ok(t, errors.Join(meddle(), agent.Derive(next.Release, next.Dir, kept, spare, -1, -1), agent.Install(next.Release, next.Dir, -1, -1)))
 		if m, err := release.Read(t.Context(), next.Dir, release.Discard); err != nil || m.ID() != next.Release {
@@ -48,4 +52,26 @@ func TestAReleaseTakesItsUnchangedFilesFromASpareTree(t *testing.T) {
 		t.Errorf("%v are moved, and %v keep their times", moved, old)
 	}
 	derive(func() error { return os.WriteFile(spare.Dir+"/damaged", []byte("DAMAGED"), 0) })
+}
+
+func TestASpareIsFilledOnlyWhileTheDepotHasNoOtherWork(t *testing.T) {
+	agent, top := newSite(t, 1)[3], t.TempDir()
+	chunks, err := release.Split([]byte("text"), agent.store)
+	ok(t, err)
+	m, err := release.New([]release.Entry{{Path: "file", Mode: 0o644, Chunks: chunks}})
+	ok(t, errors.Join(err, agent.commit(m)))
+	spares, spare := SparesOf(agent.Depot), release.Laid{Release: m.ID(), Dir: top + "/spare"}
+	if spares.Worth(m.ID()) {
+		t.Error("four bytes are worth a spare")
+	}
+	_, end := agent.work(t.Context(), 1)
+	ctx, cancel := context.WithTimeout(t.Context(), 3*idleLook)
+	defer cancel()
+	if err := spares.Fill(ctx, spare, release.Laid{}, nil); !errors.Is(err, context.DeadlineExceeded) {
+		t.Errorf("beside other work it ended with %v", err)
+	}
+	end()
+	ok(t, spares.Fill(t.Context(), spare, release.Laid{}, nil))
+	_, err = release.Verify(t.Context(), spare.Dir, m, release.Chunk.Is)
+	ok(t, err)
 }

@@ -36,3 +36,10 @@ func (t *turns[K]) current(key K) <-chan struct{} {
 	defer t.mu.Unlock()
 	return t.busy[key]
 }
+
+// any reports whether some key's turn is taken.
+func (t *turns[K]) any() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return len(t.busy) > 0
+}

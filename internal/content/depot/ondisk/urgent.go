@@ -85,3 +85,10 @@ func (d *Depot) work(ctx context.Context, release digest.Short) (_ context.Conte
 		job.End()
 	}
 }
+
+// any reports whether some job is under way.
+func (h *hurried) any() bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return len(h.jobs) > 0
+}
