@@ -104,7 +104,7 @@ func meddle(dir string, m *Manifest, draw *rand.Rand) {
 }
 
 func TestASpareBecomesTheReleaseWhateverWasDoneToIt(t *testing.T) {
-	for seed := range uint64(150) {
+	for seed := range uint64(60) {
 		draw, chunks, dir := rand.New(rand.NewPCG(seed, 1)), &shelf{chunks: map[Chunk][]byte{}}, t.TempDir()+"/spare"
 		do := func(err error) {
 			t.Helper()

@@ -109,22 +109,43 @@ func (m *Manifest) do(t task, work func(span) error) (err error) {
 // each file's path again, and an os.File asks the poller about each: those were most of a small file's cost.
 type folder struct {
 	root *os.Root
-	name string
-	dir  *os.File
-	fd   int
+	// top is root's own directory, and fd that of name if entered is set.
+	top     *os.File
+	name    string
+	fd      int
+	entered bool
 }
 
 // enter returns the descriptor of a path's directory, and the path's last name.
 func (c *folder) enter(name string) (dir int, base string, err error) {
 	parent, base := path.Split(name)
-	if c.dir == nil || parent != c.name {
-		c.close()
-		if c.dir, err = c.root.OpenFile(path.Clean(parent), os.O_RDONLY|unix.O_DIRECTORY, 0); err != nil {
+	if !c.entered || parent != c.name {
+		c.leave()
+		if c.fd, err = c.openDir(path.Clean(parent)); err != nil {
 			return -1, base, err
 		}
-		c.name, c.fd = parent, int(c.dir.Fd())
+		c.name, c.entered = parent, true
 	}
 	return c.fd, base, nil
+}
+
+// openDir takes one call where Root takes two for each name. Root is left for an older kernel, and to word any error.
+func (c *folder) openDir(name string) (fd int, err error) {
+	if c.top == nil {
+		if c.top, err = c.root.Open("."); err != nil {
+			return -1, err
+		}
+	}
+	how := unix.OpenHow{Flags: unix.O_RDONLY | unix.O_DIRECTORY | unix.O_CLOEXEC, Resolve: unix.RESOLVE_BENEATH | unix.RESOLVE_NO_SYMLINKS}
+	if fd, err := unix.Openat2(int(c.top.Fd()), name, &how); err == nil {
+		return fd, nil
+	}
+	dir, err := c.root.OpenFile(name, os.O_RDONLY|unix.O_DIRECTORY, 0)
+	if err != nil {
+		return -1, err
+	}
+	defer dir.Close()
+	return unix.FcntlInt(dir.Fd(), unix.F_DUPFD_CLOEXEC, 0)
 }
 
 // open follows no link at the path's end, and waits for no pipe, whatever a running app has put there.
@@ -158,10 +179,18 @@ func (c *folder) remove(name string) error {
 	return files.RemoveIn(c.root, name)
 }
 
+func (c *folder) leave() {
+	if c.entered {
+		_ = unix.Close(c.fd) // it was only searched
+		c.entered = false
+	}
+}
+
 func (c *folder) close() {
-	if c.dir != nil {
-		_ = c.dir.Close() // it was only searched
-		c.dir = nil
+	c.leave()
+	if c.top != nil {
+		_ = c.top.Close()
+		c.top = nil
 	}
 }
 

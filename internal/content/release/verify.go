@@ -34,7 +34,9 @@ func Verify(ctx context.Context, dir string, m *Manifest, matches func(Chunk, []
 			v.links[entry.Link]++
 		}
 	}
-	if err := v.list("."); err != nil {
+	top := &folder{root: root}
+	defer top.close()
+	if err := v.list(top, "."); err != nil {
 		return nil, err
 	}
 	err = eachSpan(ctx, m, func() (func(span) error, func()) {
@@ -71,21 +73,21 @@ func (v *verifier) check(c *folder, s span, buf []byte) error {
 	if entry.Kind == File {
 		return v.read(c, entry, s, buf)
 	}
-	info, err := v.root.Lstat(entry.Path)
+	stat, err := c.stat(entry.Path)
 	if err != nil {
 		return err
 	}
 	switch entry.Kind {
 	case Dir: // a new one inherits set-group-id from its parent
-		if info.IsDir() && info.Mode().Perm() == fileMode(entry.Mode).Perm() {
-			return v.list(entry.Path)
+		if stat.Mode&(unix.S_IFMT|0o777) == unix.S_IFDIR|entry.Mode&0o777 {
+			return v.list(c, entry.Path)
 		}
 	case Symlink:
 		if target, err := v.root.Readlink(entry.Path); err == nil && target == entry.Link {
 			return nil
 		}
 	case HardLink:
-		if first, err := v.root.Lstat(entry.Link); err == nil && os.SameFile(first, info) {
+		if first, err := c.stat(entry.Link); err == nil && first.Dev == stat.Dev && first.Ino == stat.Ino {
 			return nil
 		}
 	}
@@ -93,11 +95,12 @@ func (v *verifier) check(c *folder, s span, buf []byte) error {
 }
 
 // list notes what a directory has besides the release's own.
-func (v *verifier) list(name string) error {
-	dir, err := v.root.OpenFile(name, os.O_RDONLY|unix.O_DIRECTORY, 0)
+func (v *verifier) list(c *folder, name string) error {
+	fd, err := c.openDir(name)
 	if err != nil {
 		return err
 	}
+	dir := os.NewFile(uintptr(fd), filepath.Join(v.root.Name(), name))
 	defer dir.Close()
 	names, err := dir.Readdirnames(0)
 	for _, base := range names {

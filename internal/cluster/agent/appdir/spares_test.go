@@ -36,7 +36,7 @@ func newYard(t *testing.T, dir string) *yard {
 	y.free.Store(plenty)
 	var err error
 	y.Tree, err = OpenPerApp(y.Loop.Loop, dir, func(_ string, id digest.Sum, dir string) error {
-		spare := y.Tree.Spare(dir)
+		spare := y.Spare(dir)
 		y.note("lay out %d from %d", id[0], spare.Release[0])
 		if spare.Dir != "" {
 			return os.Rename(spare.Dir, dir)
