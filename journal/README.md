@@ -45,6 +45,7 @@ To learn the design, begin with [custody](custody-by-state.md), [scheduling](sch
 - [Yielding a contact that a job cannot use to finish](yielding.md)
 - [Searching over the order of booking](searching-the-order.md)
 - [Pieces of which there is no word](unanswered-pieces.md)
+- [Waiting for room at a relay](waiting-for-room.md)
 - [The base that makes a release run soonest](soonest-base.md)
 - [After a planned absence](silent-windows.md)
 - [Sending ahead](sending-ahead.md)

@@ -260,6 +260,7 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [An alert that came and went while Alertmanager was down called nobody](an-alert-in-alertmanagers-outage-called-nobody.md)
 - [Reminders to Alertmanager ignored `Retry-After`](reminders-ignored-retry-after.md)
 - [An outage under a reset clock raised no alert](outage-under-a-reset-clock.md)
+- [A forecast called a patch's own parts earlier versions](parts-were-called-earlier-versions.md)
 
 ## Delivery and links
 - [A plan's `#repeat-every` was misread, so contacts opened at the wrong times](marks-of-a-plan-are-misread.md)
@@ -312,6 +313,7 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [An undo brought back a release that had been pruned](an-undo-brings-back-a-pruned-release.md)
 - [A new plan made the ground forget a missed window](a-new-plan-forgot-a-missed-window.md)
 - [After a planned change of a site's key, its notices are dropped until it hears of that](new-key-drops-notices-under-way.md)
+- [A full relay was sent the same bytes again and again](full-relay-was-sent-the-same-bytes.md)
 
 ## Carried media
 - [A release that was lost at both ends failed every export](export-fails-for-a-lost-release.md)

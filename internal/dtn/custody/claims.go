@@ -7,6 +7,7 @@ import (
 	"lodestar/internal/content/digest"
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/dtn/fleet"
+	"lodestar/internal/dtn/flood"
 	"lodestar/internal/dtn/pieces"
 	"lodestar/internal/dtn/span"
 	"lodestar/internal/protocol/message"
@@ -115,7 +116,14 @@ func (h holder) StillBound(p *pieces.Patch, to pieces.Bound, index int) bool {
 	return h.fleet.StillBound(p, to, index)
 }
 
-func (h holder) Shrank() { h.postInventory(true) }
+// Shrank hurries a relay's inventory once much of its room is free again, since senders may be waiting for that.
+func (h holder) Shrank() {
+	h.postInventory(true)
+	if h.fleet.Self.Role == message.Relay && h.hold.Released > h.fleet.Self.Capacity()/4 {
+		h.hold.Released = 0
+		h.loop.Post(func() { flood.HurryInventory(h.flood, h.fleet.Ground) })
+	}
+}
 
 func (h holder) Landed(fresh []*pieces.Arrival, completed bool) {
 	for _, a := range fresh {

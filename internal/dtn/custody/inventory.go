@@ -51,7 +51,7 @@ func (n *Node) takeInventory() fleet.Inventory {
 	s.Share = n.stored.holds
 	s.Weather = n.foulWeather()
 	if n.fleet.Self.Role == message.Relay {
-		s.Strangers = n.fleet.Strangers()
+		s.Strangers, n.hold.Released = n.fleet.Strangers(), 0
 		s.Parked, s.Ways = n.fleet.ListParked(), n.toldWays()
 		s.Custody, s.Cached = n.hold.Pinned, n.hold.Used-n.hold.Pinned+n.hold.PartSpace()
 		s.Reserved, s.Status = n.fleet.Self.Reserved, n.fleet.Self.Status

@@ -37,7 +37,8 @@ func (n *Node) nextPiece(peer *peer, worst link.Class, offer *link.Offer) *trans
 			peer.wake.Within(wait)
 			continue
 		}
-		if !n.finishes(peer, next) {
+		// The relay's next inventory has the queue made again.
+		if !n.finishes(peer, next) || !peer.channel.HasRoom(next.Class, next.Patch.Space(span.One(next.Lo)), next.Early) {
 			peer.Parcels = peer.Parcels[1:]
 			continue
 		}

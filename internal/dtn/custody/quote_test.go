@@ -60,3 +60,15 @@ func TestSeveralAppsOfOneClusterAreQuotedTogether(t *testing.T) {
 		t.Errorf("the routine one arrives at %v, and the urgent one at %v", outlooks[0].Arrives, outlooks[1].Arrives)
 	}
 }
+
+func TestAPatchsOwnPartsAreNoEarlierVersions(t *testing.T) {
+	t.Parallel()
+	net := newNetwork(t, ample, chain())
+	job := net.job("a", message.Routine, net.patch(1*mb))
+	job.Patches = append(job.Patches, net.patch(2*mb), net.patch(4*mb), net.patch(8*mb), net.patch(16*mb))
+	job.Patches[0].More, job.Patches[2].More, job.Patches[3].More = true, true, true
+	net.ship(10, job)
+	if outlook, _ := net.nodes[ground].Outlook(10, "a"); outlook.Earlier != 3*mb || outlook.Bytes != 31*mb {
+		t.Errorf("%d of %d bytes are said to be of earlier versions", outlook.Earlier, outlook.Bytes)
+	}
+}

@@ -129,8 +129,8 @@ func (f *Flood) Hurry(peer *fleet.Site) {
 	f.signPosted(false)
 }
 
-// TellRestarted is Hurry for a neighbour that has forgotten which pieces it has sent. The inventory does not wait out its gap.
-func TellRestarted(f *Flood, peer *fleet.Site) {
+// HurryInventory is Hurry for a site that has forgotten which pieces it has sent, or that waits for room. The inventory does not wait out its gap.
+func HurryInventory(f *Flood, peer *fleet.Site) {
 	slot := message.Slot{Kind: message.KindInventory, From: f.fleet.Self.Node, To: f.fleet.Ground.Node}
 	if p := f.outbox.posted[slot]; p != nil && p.waiting {
 		p.awaited = true

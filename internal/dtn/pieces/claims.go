@@ -83,6 +83,7 @@ func (s *Store) claimsChanged(p *Patch) {
 	p.Claims = slices.DeleteFunc(p.Claims, func(c Claim) bool { return len(c.Pieces) == 0 })
 	pinned := p.Space(p.Claims.all())
 	s.Pinned += pinned - p.pinned
+	s.Released += max(0, p.pinned-pinned)
 	p.pinned = pinned
 	s.unsaved[p.Short] = p
 	s.saveSoon(s.routine)

@@ -58,7 +58,9 @@ type Store struct {
 	patches map[digest.Short]*Patch
 	// Used is the disk that all pieces take, and pinned that of those in custody.
 	Used, Pinned int64
-	touches      uint64
+	// Released is the custody that has ended since the owner last cleared this.
+	Released int64
+	touches  uint64
 	// victims are patches to evict from, the first to go last.
 	victims []*Patch
 	// parts are the keys of those of fetched files.

@@ -147,9 +147,10 @@ func (b *Booking) listCopies(p *pieces.Patch) {
 // copy divides the next cluster's lots, so many small ones are costly.
 func (b *Booking) addCopy(p *pieces.Patch, fresh copyAt) {
 	a := b.account(p)
+	roughly := func(at float64) int { return int(min(max(at/period, 0), periods)) }
 	for _, c := range slices.Backward(a.copies) {
 		alike := c.booked && c.vertex == fresh.vertex && c.first == fresh.first && c.yielded == fresh.yielded
-		if alike && (c.vertex.Role == message.Cluster || periodOf(c.at) == periodOf(fresh.at)) {
+		if alike && (c.vertex.Role == message.Cluster || roughly(c.at) == roughly(fresh.at)) {
 			c.pieces = c.pieces.Or(fresh.pieces)
 			if fresh.at > c.at {
 				c.at, c.route = fresh.at, fresh.route

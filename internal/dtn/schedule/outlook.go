@@ -77,15 +77,17 @@ func (b *Booking) Outlook(cluster *fleet.Site, jobs []*fleet.Job) (result Outloo
 	for _, s := range append(slices.DeleteFunc(slices.Clone(cluster.Region.Relays), func(s *fleet.Site) bool { return s == cluster }), cluster) {
 		place := Place{Node: s.Node, AsOf: s.KnownAt}
 		for _, j := range jobs {
-			for _, p := range j.Patches {
+			for i, p := range j.Patches {
 				place.Held += pieces.Bytes(p.Size, s.Has[p.Short])
 				for _, c := range b.in.flying[p.Short] {
 					if c.to.Node == s.Node {
 						place.Sending += pieces.Bytes(p.Size, c.pieces.Minus(s.Has[p.Short]))
 					}
 				}
-				if s == cluster {
+				if s == cluster && i < len(j.Patches)-j.Continued {
 					result.Earlier = result.Bytes
+				}
+				if s == cluster {
 					result.Bytes += pieces.Bytes(p.Size, b.fleet.Unconfirmed(cluster, p))
 				}
 			}

@@ -31,6 +31,8 @@ type Parcel struct {
 	Class, Precedence link.Class
 	// Doubted is set if the neighbour had them when it last spoke, but may have lost them.
 	Doubted bool
+	// Early is set if they are booked for later in the contact, since the relay has no room for them sooner.
+	Early bool
 	// Region is the one whose queue it is from, once that has been merged with others.
 	Region *fleet.Region
 	// worth is the waiting that each of its bytes can be expected to save.

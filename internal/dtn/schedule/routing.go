@@ -151,8 +151,9 @@ func (b *Booking) take(j *ranked, p *pieces.Patch, l lot, route []leg, result *o
 		if b.yields { // Only then can a piece be booked twice.
 			sent = b.account(p).queue(first, sent)
 		}
+		early := len(route) > 1 && route[0].edge.to.notBefore > route[0].window.delay
 		for _, r := range sent {
-			b.parcels[first] = append(b.parcels[first], Parcel{Patch: p, Span: r, Class: fleet.ClassOf(j.Priority), worth: 1 / (j.score + pieceFraming)})
+			b.parcels[first] = append(b.parcels[first], Parcel{Patch: p, Span: r, Class: fleet.ClassOf(j.Priority), Early: early, worth: 1 / (j.score + pieceFraming)})
 		}
 	}
 	if first != nil {

@@ -69,7 +69,7 @@ func (b *Booking) room(relay *vertex, priority message.Priority, from, until flo
 			if k == periods {
 				return 0, never
 			}
-			return 0, float64(k) * period
+			return 0, periodStart(k)
 		}
 	}
 	return bytes, 0

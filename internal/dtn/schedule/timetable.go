@@ -30,9 +30,10 @@ const (
 	// silencePenalty is how long a silent relay is presumed to stay so.
 	silencePenalty = 12 * time.Hour
 
-	// Relay storage is booked in periods. The last stands for all later time.
-	period  = 600.0
-	periods = 1024
+	// Relay storage is booked in periods. The last stands for all later time. The first are short, since
+	// they decide when an open contact sends: a small relay may pass on all that it holds in a minute or two.
+	period, shortPeriod   = 600.0, 30.0
+	periods, shortPeriods = 1024, 60
 )
 
 // unused is the vertex.used of every relay in which nothing is booked yet. It is never written.
@@ -333,4 +334,14 @@ func volume(route []leg, size, deadline float64) float64 {
 	return most
 }
 
-func periodOf(at float64) int { return int(min(max(at/period, 0), periods-1)) }
+func periodOf(at float64) int {
+	if at < shortPeriods*shortPeriod {
+		return int(max(at/shortPeriod, 0))
+	}
+	return int(min(shortPeriods+(at-shortPeriods*shortPeriod)/period, periods-1))
+}
+
+// periodStart undoes periodOf.
+func periodStart(k int) float64 {
+	return float64(min(k, shortPeriods))*shortPeriod + float64(max(k-shortPeriods, 0))*period
+}

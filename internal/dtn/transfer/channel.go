@@ -6,7 +6,6 @@ package transfer
 import (
 	"time"
 
-	"lodestar/internal/dtn/contact"
 	"lodestar/internal/dtn/fleet"
 	"lodestar/internal/dtn/flood"
 	"lodestar/internal/dtn/link"
@@ -21,8 +20,6 @@ import (
 const (
 	// repairTime is how long into a contact a link may take to mend a bundle.
 	repairTime = 5 * time.Minute
-	// refusalPause is how long a neighbour that keeps having no room is left alone. The first pause is shorter.
-	refusalPause, firstRefusalPause = 2 * time.Minute, 2 * time.Second
 	// ClosingTime is how long before a contact's end the last news is sent.
 	ClosingTime = 20 * time.Second
 )
@@ -51,6 +48,7 @@ type Channel struct {
 	peer      *fleet.Site
 	lastBlock encodedBlock
 	flights
+	room
 	signals
 	losses
 	silence
@@ -72,6 +70,7 @@ func NewChannel(end *Endpoint, peer *fleet.Site) *Channel {
 // Opened is for the start of a contact.
 func (c *Channel) Opened() {
 	c.forgetOld()
+	c.forgetRefusals()
 	c.watchOrphans()
 	c.doubtSilentWindow()
 	c.drawPlace()
@@ -107,6 +106,7 @@ func (c *Channel) Repairing(f *Flight) {
 
 func (c *Channel) accepted(f *Flight) {
 	c.failsOneWay = c.failsOneWay || f.silent
+	c.noteTaken(f)
 	c.Drop(f)
 	if f.Notice != nil {
 		c.end.Flood.Accepted(f.Notice, c.peer)
@@ -152,37 +152,11 @@ func (c *Channel) refused(f *Flight) {
 		}
 		return
 	}
-	if now := c.end.Loop.Elapsed(); f.Patch != nil {
-		if now >= c.refusedUntil || f.Class < c.refusedClass {
-			c.refusedClass = f.Class
-		}
-		if now >= c.refusedUntil {
-			c.refusedFor = nextRefusalPause(c, now)
-		}
-		c.refusedUntil = now + c.refusedFor
+	if f.Patch != nil {
+		c.pause(f)
 		c.Drop(f)
 		c.end.Changed(c.peer)
 	}
-}
-
-// nextRefusalPause doubles while refusals follow each other. Each try wastes a round trip of the link, which matters if that is paid for or has a budget.
-func nextRefusalPause(c *Channel, now time.Duration) time.Duration {
-	f := c.end.Fleet
-	switch {
-	case f.FreeRate(f.Self, c.peer) < contact.MaxRate:
-		return refusalPause
-	case c.refusedFor != 0 && now-c.refusedUntil < refusalPause:
-		return min(2*c.refusedFor, refusalPause)
-	}
-	return min(firstRefusalPause+8*c.peer.Contact.Delay, refusalPause)
-}
-
-// Paused is how long pieces of a class must wait, after a refusal.
-func (c *Channel) Paused(class link.Class) time.Duration {
-	if class < c.refusedClass {
-		return 0
-	}
-	return max(0, c.refusedUntil-c.end.Loop.Elapsed())
 }
 
 // Lost ends a flight that did not arrive, so that it is sent again.

@@ -31,6 +31,8 @@ type Flight struct {
 	over, refused   bool
 	// overtaken is when a piece that left after it by a gateway was accepted.
 	overtaken time.Time
+	// charge is what it adds to room.charged, and takes away again if it does not arrive.
+	charge int64
 }
 
 // flights are one neighbour's bundles under way.
@@ -47,11 +49,6 @@ type flights struct {
 	latest time.Time
 	// signalled is one more than the highest number that a signal has named.
 	signalled uint64
-	// Classes from refusedClass down are held back until refusedUntil.
-	refusedClass link.Class
-	refusedUntil time.Duration
-	// refusedFor is the last such pause.
-	refusedFor time.Duration
 	// lastRefused is the number of the piece that a cluster's leader refused last.
 	lastRefused uint64
 	repeatAlarm *loop.Alarm
@@ -81,6 +78,7 @@ func (c *Channel) Launch(f *Flight) *Flight {
 	c.lastNumber++
 	f.number, f.Created = c.lastNumber, c.end.Links.Now()
 	c.flying, c.pieces, c.runs, c.latest = append(c.flying, f), nil, nil, fleet.Later(c.latest, f.Arrives)
+	c.noteLaunch(f)
 	return f
 }
 
@@ -91,6 +89,7 @@ func (c *Channel) Drop(f *Flight) {
 	}
 	f.over, c.pieces, c.runs = true, nil, nil
 	c.overCount++
+	c.charged -= f.charge
 	if !f.Orphan {
 		c.end.Links.Cancel(c.peer.Node, f.number)
 	}
@@ -154,6 +153,7 @@ func (c *Channel) DropMistimed() {
 
 // Settle compares the pieces sent with an inventory that the neighbour took.
 func (c *Channel) Settle(taken time.Time) {
+	defer c.recharge()
 	now := c.end.Links.Now()
 	for _, f := range c.underWay() {
 		switch {
@@ -162,6 +162,7 @@ func (c *Channel) Settle(taken time.Time) {
 			c.failsOneWay = c.failsOneWay || f.silent
 			c.Drop(f)
 			if c.peer.Role == message.Cluster || c.tookCustody(f) {
+				c.noteTaken(f)
 				c.handOver(f)
 			}
 		case f.Arrives.IsZero() || taken.Before(f.Arrives.Add(fleet.LandingTime)):

@@ -131,7 +131,7 @@ func (c *Channel) Receive(data []byte, piece func(rawBlock, encoded []byte, answ
 	case PartService:
 		c.end.Checker.ReceivePart(b.Payload, c.peer, func(accept bool) {
 			answer(accept)
-			c.countPart(len(data))
+			c.hurryAfter(len(data), partsPerSignal)
 		}, func(err error) {
 			if err != nil {
 				c.end.Loop.Log().Warn("dropped a bundle", "from", c.peer.Name, "error", err)
@@ -140,7 +140,12 @@ func (c *Channel) Receive(data []byte, piece func(rawBlock, encoded []byte, answ
 		return nil
 	case PieceService:
 		raw, _ := b.Block(PieceBlockType)
-		return piece(raw, b.Payload, answer)
+		return piece(raw, b.Payload, func(accept bool) {
+			answer(accept)
+			if c.peer.Role == message.Relay && c.peer.Storage > 0 {
+				c.hurryAfter(message.PieceSize, c.peer.Storage/signalsPerStorage)
+			}
+		})
 	default:
 		return fmt.Errorf("the bundle is for unknown service %d", b.Destination.Service)
 	}

@@ -19,6 +19,10 @@ const (
 	signalRanges = 24
 	// maxNumber keeps custody numbers within an int.
 	maxNumber = 1 << 62
+	// partsPerSignal is in bytes. A cluster posts only so many until they are accepted.
+	partsPerSignal = 4 << 20
+	// signalsPerStorage is how many a relay gets, at least, for as many pieces as it can hold.
+	signalsPerStorage = 8
 )
 
 // signals is what this node has to tell a neighbour of its bundles. Each signal
@@ -26,19 +30,21 @@ const (
 type signals struct {
 	series            uint64
 	Accepts, refusals span.Set
+	// refusing is set if the last answer was a refusal.
+	refusing bool
 	// owed counts the times that the latest news should still be sent.
 	signalsOwed int
 	signalDue   bool
 	signalAlarm *loop.Alarm
-	// partBytes have been answered since countPart last hurried a signal.
-	partBytes int
+	// unhurried bytes have been answered since hurryAfter last hurried a signal.
+	unhurried int64
 }
 
 // answer accepts or refuses custody of a bundle.
 func (c *Channel) answer(custody bundle.Custody, accept bool) {
 	if custody.Series != c.series {
 		if len(c.Accepts) > 0 { // only an inventory can tell a new leader what came from the last, before it sends that again
-			c.end.Loop.Post(func() { flood.TellRestarted(c.end.Flood, c.peer) })
+			c.end.Loop.Post(func() { flood.HurryInventory(c.end.Flood, c.peer) })
 		}
 		c.series, c.Accepts, c.refusals = custody.Series, nil, nil
 	}
@@ -46,7 +52,10 @@ func (c *Channel) answer(custody bundle.Custody, accept bool) {
 	if !accept {
 		// The sender is wasting its contact until it hears.
 		set, delay = &c.refusals, time.Second
+	} else if c.refusing {
+		delay = time.Second // it may be waiting to hear that there is room again
 	}
+	c.refusing = !accept
 	set.Add(int(custody.Number), int(custody.Number)+1)
 	*set = (*set)[max(0, len(*set)-signalRanges):]
 	c.signalsOwed = 2
@@ -59,13 +68,12 @@ func (c *Channel) answer(custody bundle.Custody, accept bool) {
 	}
 }
 
-// countPart hurries the signal after every few megabytes of parts. A cluster posts only
-// so many until they are accepted, so a fast link would otherwise stand idle for most of SignalDelay.
-func (c *Channel) countPart(bytes int) {
-	const hurryAfter = 4 << 20
-	c.partBytes += bytes
-	if c.partBytes >= hurryAfter {
-		c.partBytes = 0
+// hurryAfter counts some bytes as answered, and hurries the signal once there are enough. Until it has that,
+// the sender may lack room for more, and a fast link would stand idle for most of SignalDelay.
+func (c *Channel) hurryAfter(bytes int, enough int64) {
+	c.unhurried += int64(bytes)
+	if c.unhurried >= enough {
+		c.unhurried = 0
 		c.signalAlarm.Within(0)
 	}
 }
