@@ -13,7 +13,9 @@ const backlogPortions = 2
 type backlog struct {
 	pacer        *pace.Pacer
 	put, written int64
-	shrank       *sync.Cond
+	// synced is what had been put when the last sync began.
+	synced int64
+	shrank *sync.Cond
 	// draining is set while drain runs.
 	draining bool
 }
@@ -31,14 +33,22 @@ func (s *Store) awaitDiskLocked(size int64) {
 	}
 }
 
-// duePackLocked returns the oldest pack that is full, or has a portion to write.
-func (s *Store) duePackLocked() *pack {
+// duePackLocked returns the oldest pack that is full. With none, it is the furthest behind, if all together have a portion to write.
+func (s *Store) duePackLocked() (furthest *pack) {
+	var behind int64
 	for _, p := range s.unsealed {
-		if p != s.active || p.size-p.written >= s.backlog.pacer.Portion() {
+		if !p.growing() {
 			return p
 		}
+		behind += p.size - p.written
+		if furthest == nil || p.size-p.written > furthest.size-furthest.written {
+			furthest = p
+		}
 	}
-	return nil
+	if behind < s.backlog.pacer.Portion() {
+		return nil
+	}
+	return furthest
 }
 
 // drain writes packs out as they fill, which leaves little for Commit to wait for.
@@ -59,7 +69,7 @@ func (s *Store) drainPortion() bool {
 		s.writing.Unlock()
 		return false
 	}
-	end, full := min(p.size, p.written+s.backlog.pacer.Portion()), p != s.active
+	end, full := min(p.size, p.written+s.backlog.pacer.Portion()), !p.growing()
 	last := full && end == p.size
 	s.writing.Unlock()
 	if last {
@@ -83,6 +93,7 @@ func (s *Store) writeOut(p *pack, end int64) error {
 	s.backlog.shrank.Broadcast()
 	if err != nil {
 		s.forget(p, p.records[p.synced:]...)
+		p.failures++
 	}
 	return err
 }

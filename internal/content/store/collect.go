@@ -175,14 +175,14 @@ func (s *Store) useAll(m *release.Manifest) error {
 	return err
 }
 
-// rollIfUnused lets the active pack be swept, if it holds garbage.
+// rollIfUnused lets the open packs be swept that hold garbage.
 func (s *Store) rollIfUnused(floor uint32) {
 	s.writing.Lock()
 	defer s.writing.Unlock()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.active != nil && slices.ContainsFunc(s.active.records, func(r record) bool { return s.chunks[r.chunk.Sum].used < floor }) {
-		s.active = nil
+	for _, p := range s.unsealed {
+		p.open = p.open && !slices.ContainsFunc(p.records, func(r record) bool { return s.chunks[r.chunk.Sum].used < floor })
 	}
 }
 

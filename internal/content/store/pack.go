@@ -41,11 +41,18 @@ type pack struct {
 	size    int64
 	records []record
 	synced  int
+	// open is set while it takes records, and busy while a Put writes one without the lock.
+	// failures counts the times that the disk has lost bytes of it. Store.writing guards these too.
+	open, busy bool
+	failures   int
 	// written is how much has been sent to the disk. It is changed under Store.sealing too.
 	written int64
 	// live counts the pack's chunks in the index, and is guarded by Store.mu.
 	live int
 }
+
+// growing packs cannot be sealed.
+func (p *pack) growing() bool { return p.open || p.busy }
 
 type record struct {
 	chunk  release.Chunk
@@ -72,7 +79,7 @@ const (
 // recordBuffer has room for a record, and the zeros up to the end of its stride.
 type recordBuffer [headerSize + release.MaxChunk + stride]byte
 
-// extend writes a record, which lies in a recordBuffer, after the last.
+// extend writes a record, which lies in a recordBuffer, after the last. The caller has made the pack busy.
 func (p *pack) extend(record []byte) error {
 	end := p.size + int64(len(record))
 	if p.size >= strideFrom && end < packSize && end/stride > p.size/stride {

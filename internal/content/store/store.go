@@ -41,11 +41,12 @@ type Store struct {
 	sealing sync.Mutex
 
 	writing  sync.Mutex
-	active   *pack
 	unsealed []*pack
 	nextPack int
 	closed   bool
 	backlog  backlog
+	// turn is signalled as each Put ends its write.
+	turn *sync.Cond
 
 	mu     sync.Mutex
 	packs  []*pack
@@ -103,6 +104,7 @@ func Open(dir string, damaged func()) (*Store, error) {
 	}
 	s.Proofs = Proofs{s}
 	s.backlog = backlog{pacer: pace.New(), shrank: sync.NewCond(&s.writing)}
+	s.turn = sync.NewCond(&s.writing)
 	if err := files.CheckFormat(dir, 1); err != nil {
 		return nil, err
 	}
@@ -308,84 +310,13 @@ func (s *Store) index(p *pack, records []record) {
 	}
 }
 
-var recordBuffers = sync.Pool{New: func() any { return new(recordBuffer) }}
-
-// Put implements release.Sink. The chunk becomes durable with the next Commit,
-// and stays until then if a lease is open. It waits for a disk that has fallen behind.
-func (s *Store) Put(chunk release.Chunk, data []byte) error {
-	if s.use(chunk) {
-		return nil
-	}
-	buf := recordBuffers.Get().(*recordBuffer)
-	defer recordBuffers.Put(buf)
-	encoded, quick := appendRecord(buf[:0], chunk, data), release.QuickSumOf(data)
-
-	s.writing.Lock()
-	defer s.writing.Unlock()
-	if s.use(chunk) {
-		return nil
-	}
-	p, err := s.activeLocked()
-	if err != nil {
-		return err
-	}
-	if err := p.extend(encoded); err != nil {
-		return err
-	}
-	r := record{chunk, uint32(p.size)}
-	p.records, p.size = append(p.records, r), r.end()
-	if p.size >= packSize || len(p.records) >= packRecords {
-		s.active = nil
-	}
-	s.announce(p, r, quick)
-	s.awaitDiskLocked(int64(len(encoded)))
-	return nil
-}
-
-func (s *Store) announce(p *pack, r record, quick release.QuickSum) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.addLocked(p, r, quick)
-	if s.arrived != nil {
-		close(s.arrived)
-		s.arrived = nil
-	}
-}
-
-func (s *Store) activeLocked() (*pack, error) {
-	if s.closed {
-		return nil, os.ErrClosed
-	}
-	if s.active != nil {
-		return s.active, nil
-	}
-	path := filepath.Join(s.packDir, packName(s.nextPack))
-	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
-	if err != nil {
-		return nil, err
-	}
-	s.nextPack++
-	s.active = &pack{path: path, file: file}
-	s.unsealed = append(s.unsealed, s.active)
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.packs = append(s.packs, s.active)
-	return s.active, nil
-}
-
-// roll ends the active pack, so that the next sync seals it.
-func (s *Store) roll() {
-	s.writing.Lock()
-	defer s.writing.Unlock()
-	s.active = nil
-}
-
 // sync makes every chunk put so far durable, or drops it from the index.
 func (s *Store) sync() error {
 	s.sealing.Lock()
 	defer s.sealing.Unlock()
 	s.writing.Lock()
 	packs := slices.Clone(s.unsealed)
+	s.backlog.synced = s.backlog.put
 	s.writing.Unlock()
 	var err error
 	for _, p := range packs {
@@ -396,7 +327,7 @@ func (s *Store) sync() error {
 
 func (s *Store) syncPack(p *pack) error {
 	s.writing.Lock()
-	from, to, full := p.synced, len(p.records), p != s.active
+	from, to, full := p.synced, len(p.records), !p.growing()
 	end := p.size
 	s.writing.Unlock()
 	err := s.writeOut(p, end)
@@ -411,6 +342,7 @@ func (s *Store) syncPack(p *pack) error {
 	if err != nil {
 		// The kernel may have dropped the pages, so a second sync would prove nothing.
 		s.forget(p, p.records[from:]...)
+		p.failures++
 	}
 	records := p.records
 	if full {

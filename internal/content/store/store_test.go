@@ -288,8 +288,8 @@ func TestAPackThatGrowsByStridesKeepsEveryChunkThroughACrash(t *testing.T) {
 	}
 	info, err := os.Stat(filepath.Join(dir, "packs", packName(0)))
 	ok(t, err)
-	if info.Size()%stride != 0 || info.Size() > s.active.size+stride {
-		t.Errorf("the file has %d bytes, for records of %d", info.Size(), s.active.size)
+	if info.Size()%stride != 0 || info.Size() > s.unsealed[0].size+stride {
+		t.Errorf("the file has %d bytes, for records of %d", info.Size(), s.unsealed[0].size)
 	}
 	after := open(t, filestest.Crash(t, dir))
 	for i, m := range releases {
