@@ -49,6 +49,8 @@ type Server struct {
 	Admit func(m *release.Manifest, lacking int64) error
 	// Peers, if set, gives the servers to which each large upload's chunks are passed on.
 	Peers func() []Client
+	// Begun, if set, is told of each large upload, with a channel that is closed at its end. It returns the chunks that should come first.
+	Begun func(ctx context.Context, m *release.Manifest, ended <-chan struct{}) []release.Chunk
 
 	store     *store.Store
 	commit    func(*release.Manifest) error
@@ -65,6 +67,7 @@ type session struct {
 	lease    *store.Lease
 	expiry   *time.Timer
 	feeds    []*feed
+	ended    chan struct{}
 	activity
 }
 
@@ -125,11 +128,15 @@ func (s *Server) serveMissing(w http.ResponseWriter, r *http.Request, begin bool
 			return
 		}
 	}
+	var begun *session
 	if begin {
-		s.begin(m)
+		begun = s.begin(m)
 	}
 	missing := s.store.Missing(m)
 	s.noteLacked(m, missing)
+	if begun != nil && s.Begun != nil && m.SizeAt(missing) >= leastForeseen {
+		missing = putFirst(m, missing, s.Begun(r.Context(), m, begun.ended))
+	}
 	if begin && m.SizeAt(missing) >= leastResumed {
 		_ = s.store.Unfinished.Keep(m) // Without it the upload only resumes for less long.
 	}
@@ -147,6 +154,23 @@ func (s *Server) serveMissing(w http.ResponseWriter, r *http.Request, begin bool
 
 // An upload that lacks leastResumed bytes can be resumed for hours, and after a restart. A smaller one is soon sent again.
 const leastResumed = 64 << 20
+
+// leastForeseen is the bytes of an upload that lasts long enough for other work to hide behind it.
+const leastForeseen = 8 << 20
+
+// putFirst reorders the positions that a client is asked for, which it sends in that order.
+func putFirst(m *release.Manifest, positions []uint32, chunks []release.Chunk) []uint32 {
+	var first, rest []uint32
+	wanted := release.SetOf(chunks)
+	for _, position := range positions {
+		if wanted.Has(m.Chunks()[position]) {
+			first = append(first, position)
+		} else {
+			rest = append(rest, position)
+		}
+	}
+	return append(first, rest...)
+}
 
 const wholeQuery = "whole"
 
@@ -167,20 +191,22 @@ func (s *Server) noteLacked(m *release.Manifest, missing []uint32) {
 	}
 }
 
-func (s *Server) begin(m *release.Manifest) {
+// begin returns nil if the upload is under way already.
+func (s *Server) begin(m *release.Manifest) *session {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if upload := s.uploads[m.ID().String()]; upload != nil {
 		upload.note(0)
-		return
+		return nil
 	}
-	upload := &session{manifest: m, lease: s.store.Lease()}
+	upload := &session{manifest: m, lease: s.store.Lease(), ended: make(chan struct{})}
 	upload.note(0)
 	upload.expiry = time.AfterFunc(s.Idle, func() {
 		s.end(upload)
 		s.abandoned()
 	})
 	s.uploads[m.ID().String()] = upload
+	return upload
 }
 
 func (s *Server) end(upload *session) {
@@ -190,6 +216,7 @@ func (s *Server) end(upload *session) {
 	upload.lease.Close()
 	if id := upload.manifest.ID().String(); s.uploads[id] == upload {
 		delete(s.uploads, id)
+		close(upload.ended)
 	}
 }
 

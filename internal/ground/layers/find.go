@@ -1,6 +1,8 @@
 package layers
 
 import (
+	"bytes"
+	"path"
 	"slices"
 	"strings"
 
@@ -52,4 +54,24 @@ func (f Finder) Find(releases []digest.Sum, contents []oci.Digest) (found []imag
 		}
 	}
 	return found
+}
+
+// leastLearnt is the size of a layer that takes some milliseconds to read.
+const leastLearnt = 4 << 20
+
+// Learn reads a release's large layers, in the order in which an upload brings them, so that Memory has those that
+// are sound. An image's layers are uploaded inflated, so a compressed one is only some app's file.
+func (f Finder) Learn(m *release.Manifest, chunks release.Source) {
+	for _, entry := range m.Entries() {
+		dir, name := path.Split(entry.Path)
+		if !strings.HasSuffix(dir, "blobs/sha256/") || entry.Size() < leastLearnt {
+			continue
+		}
+		head, err := chunks.Append(nil, entry.Chunks[0])
+		if err != nil {
+			return
+		} else if !image.IsCompressed(bytes.NewReader(head)) {
+			_, _ = image.Know(oci.NewDigestFromEncoded(oci.SHA256, name), filetree.OfChunks(entry.Chunks, chunks), f.Memory) // its deploy meets any fault again
+		}
+	}
 }

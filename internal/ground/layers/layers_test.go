@@ -1,17 +1,20 @@
 package layers
 
 import (
+	"bytes"
 	"errors"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	oci "github.com/opencontainers/go-digest"
 
 	"lodestar/internal/content/digest"
+	"lodestar/internal/content/filetree"
 	"lodestar/internal/content/image"
 	it "lodestar/internal/content/image/imagetest"
 	"lodestar/internal/content/release"
@@ -80,5 +83,18 @@ func TestALayerIsFoundByItsBytesAndNotByItsName(t *testing.T) {
 			t.Errorf("it found %+v", found)
 		}
 		source = &releasetest.Memory{} // the second time, it needs no chunk
+	}
+}
+
+func TestOnlyASoundLayerIsLearntAhead(t *testing.T) {
+	store, padding := &releasetest.Memory{}, strings.Repeat(" ", leastLearnt)
+	layer, forged := it.Layer(it.File("app", "true"+padding)), it.Layer(it.File("app", "fake"+padding))
+	content, finder := oci.FromBytes(layer), Finder{Memory: alone(t)}
+	for _, data := range [][]byte{forged, layer} {
+		chunks := must(release.Split(data, store))
+		finder.Learn(must(release.OfFiles(map[string][]release.Chunk{must(image.BlobPath(content)): chunks, "blobs/sha256/odd": chunks})), store)
+		if _, err := image.Know(content, filetree.OfChunks(chunks, &releasetest.Memory{}), finder.Memory); err == nil != bytes.Equal(data, layer) {
+			t.Errorf("without its bytes, a layer gives %v", err)
+		}
 	}
 }

@@ -120,7 +120,7 @@ func New(config Config) *Server {
 	s.addAlerts()
 	s.addLogbooks()
 	allowNulls(s.api.OpenAPI().Components.Schemas)
-	routes.Handle("/v1/uploads/", s.forDeployers(http.StripPrefix("/v1/uploads", s.guardingBases(s.notingManifests(config.Uploads)))))
+	routes.Handle("/v1/uploads/", s.forDeployers(http.StripPrefix("/v1/uploads", s.guardingBases(s.notingManifests(foreseeing(s, config.Uploads))))))
 	routes.Handle("POST /v1/uploads/layers", s.forDeployers(http.HandlerFunc(s.serveLayers)))
 
 	working := &jobs{byName: map[string]int{}}

@@ -37,7 +37,8 @@ type Ground struct {
 	// uploaded has the timer that ends the hold on each new upload. Depot.mu guards it.
 	uploaded map[digest.Sum]*time.Timer
 	// early has an *earlyCopy for each small upload that has only just ended.
-	early sync.Map
+	early     sync.Map
+	foresight foresight
 
 	finder   related.Finder
 	computer depot.Computer
@@ -72,6 +73,7 @@ func openGround(config Config, grace time.Duration) (*Ground, error) {
 		return nil, errors.Join(err, d.Close())
 	}
 	g.uploads = upload.NewServer(d.store, g.commitUpload, func() { d.garbage.Store(true) })
+	g.foresight.depot, g.uploads.Begun = d, g.foresight.begin
 	g.uploads.Guess = guess.Judge(d.store)
 	g.uploads.Base, g.fed = g.baseManifest, fedUploads(g)
 	g.uploads.Admit = func(m *release.Manifest, lacking int64) error {

@@ -74,6 +74,7 @@ func (g *Ground) measure(id digest.Sum, bases []digest.Sum) (depot.Measured, err
 			m.Guesses[i], m.Makeups[i] = depot.Work{Changed: m.Added[nearest], Guess: upgrade.Bytes}.Scaled(m.Added[i]), upgrade.Makeup
 		}
 	}
+	g.foresight.awaitReading(id)
 	return m, nil
 }
 
@@ -94,6 +95,9 @@ func (g *Ground) baseManifest(ctx context.Context, id digest.Sum) (*release.Mani
 
 // guess falls back on the changed chunks, since a base may be only partly here.
 func (g *Ground) guess(target, base *release.Manifest, changed int64) guess.Found {
+	if found, ok := g.foresight.guessed(target, base); ok {
+		return found
+	}
 	found, err := guess.Survey(g.ctx, target, base, g.store)
 	if err != nil {
 		return guess.Found{Bytes: changed}

@@ -84,34 +84,56 @@ func surveyAgainst(target, base *release.Manifest, source release.Source) *surve
 	return s
 }
 
-// sample takes the places, evenly over what changed.
-func (s *survey) sample() error {
-	var group errgroup.Group
-	group.SetLimit(workers)
+// eachSampled visits the chunks that have places, evenly over what changed, with the places' offsets. first is set for a file's first.
+func (s *survey) eachSampled(visit func(c change, first bool, chunk release.Chunk, offsets []int)) {
 	next := s.stride / 2
 	for _, c := range s.added {
-		var f *file
+		first := true
 		for _, chunk := range c.own {
 			var offsets []int
 			for ; next < float64(chunk.Size); next += s.stride {
 				offsets = append(offsets, int(max(0, next-s.stride/2)))
 			}
 			next -= float64(chunk.Size)
-			if len(offsets) == 0 {
-				continue
+			if len(offsets) > 0 {
+				visit(c, first, chunk, offsets)
+				first = false
 			}
-			if f == nil {
-				f = &file{path: c.Path}
-				s.files = append(s.files, f)
-				group.Go(offheap.Guarded(func() error { return s.sniff(f, c.Chunks[0]) }))
-			}
-			taken := make([]place, len(offsets))
-			for i := range taken {
-				taken[i].file, s.places = f, append(s.places, &taken[i])
-			}
-			group.Go(offheap.Guarded(func() error { return s.take(taken, chunk, offsets) }))
 		}
 	}
+}
+
+// Sampled lists the chunks of a target that Survey reads.
+func Sampled(target, base *release.Manifest) (chunks []release.Chunk) {
+	var has []release.Chunk
+	if base != nil {
+		has = base.Chunks()
+	}
+	newSurvey(target, has, nil).eachSampled(func(c change, first bool, chunk release.Chunk, _ []int) {
+		if first {
+			chunks = append(chunks, c.Chunks[0])
+		}
+		chunks = append(chunks, chunk)
+	})
+	return chunks
+}
+
+// sample takes the places.
+func (s *survey) sample() error {
+	var group errgroup.Group
+	group.SetLimit(workers)
+	s.eachSampled(func(c change, first bool, chunk release.Chunk, offsets []int) {
+		if first {
+			f := &file{path: c.Path}
+			s.files = append(s.files, f)
+			group.Go(offheap.Guarded(func() error { return s.sniff(f, c.Chunks[0]) }))
+		}
+		taken := make([]place, len(offsets))
+		for i := range taken {
+			taken[i].file, s.places = s.files[len(s.files)-1], append(s.places, &taken[i])
+		}
+		group.Go(offheap.Guarded(func() error { return s.take(taken, chunk, offsets) }))
+	})
 	return group.Wait()
 }
 
