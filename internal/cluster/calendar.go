@@ -3,6 +3,7 @@ package cluster
 import (
 	"lodestar/internal/cluster/app"
 	"lodestar/internal/cluster/known"
+	"lodestar/internal/cluster/place"
 	"lodestar/internal/protocol/message"
 )
 
@@ -11,8 +12,19 @@ import (
 
 // lateNotes are for a generation that has begun, and has yet to change anything.
 var lateNotes = map[message.Reason]string{
-	message.ForFreeze: "it could not start in time, and waits for the end of the freeze; to go on now, deploy it again with --break-freeze",
-	message.ForWindow: "it could not start in time, and waits for its next window; to go on now, deploy it again with --break-freeze",
+	message.ForFreeze: "it could not start in time, and waits for the end of the freeze; to go on now, repeat its command with --break-freeze",
+	message.ForWindow: "it could not start in time, and waits for its next window; to go on now, repeat its command with --break-freeze",
+}
+
+// lateNote says so if the calendar keeps an app's generation from its first act.
+func lateNote(c *Controller, v *place.View) string {
+	clock := clockOf(c)
+	reason, waits := clock.Late(v, calendarOf(c))
+	lookAgain(c, clock)
+	if !waits {
+		return ""
+	}
+	return lateNotes[reason]
 }
 
 // lateFiles says so if the calendar keeps a user from the generation of some Files that has begun.

@@ -114,6 +114,61 @@ func TestAnUpgradeInAProbationWaitsForTheCalendarAgainToo(t *testing.T) {
 	}
 }
 
+func TestLeaveToBreakAFreezeStartsNoLateDeployInAProbation(t *testing.T) {
+	t.Parallel()
+	for _, next := range []message.Intent{stateful(3, 1), unhooked(stateful(3, 1))} {
+		s, tried := newSite(t, 1, 1), unhooked(stateful(2, 1))
+		tried.Spec.Rollout.Probation = spec.Duration(50 * time.Hour)
+		s.install(unhooked(stateful(1, 1)))
+		s.install(tried)
+		s.beginWhileOff(next)
+		s.send(message.Intent{App: web, Generation: 5, Rollback: true, LastGood: true, Cancels: true, Undoes: 4, BreaksFreeze: true})
+		s.expect(5, message.Running)
+		s.expectRunning("2")
+	}
+}
+
+// beginWhileOff has a generation begin while the only machine is off, which returns in a freeze.
+func (s *rig) beginWhileOff(next message.Intent) {
+	s.machines[0].powerOff()
+	s.Run(time.Minute)
+	next.Calendar = s.frozen(3*time.Hour, 20*time.Hour)
+	s.deploy(next)
+	s.Run(4 * time.Hour)
+	s.machines[0].Host.Start()
+	s.Run(time.Hour)
+}
+
+func TestARollbackOrAPurgeThatCouldDoNothingInTimeWaitsForTheFreeze(t *testing.T) {
+	t.Parallel()
+	back := stateful(1, 1)
+	back.Generation, back.Origin, back.Rollback = 3, 1, true
+	for _, next := range []message.Intent{back, unhooked(back), {App: web, Generation: 3, Remove: true, Purge: true}} {
+		for _, breaks := range []bool{false, true} {
+			s := newSite(t, 1, 1)
+			s.install(unhooked(stateful(1, 1)))
+			s.install(unhooked(stateful(2, 1)))
+			s.beginWhileOff(next)
+			contains(t, s.status().Note, "waits for the end of the freeze")
+			equal(t, "the hooks in the freeze", len(s.hooks), 0)
+			equal(t, "whether the data is there", s.machines[0].data[web], true)
+			last, want := next, message.Removed
+			if next.Rollback {
+				s.expectRunning("2")
+				want = message.Running
+			}
+			if breaks {
+				last.Generation, last.BreaksFreeze = 4, true
+				s.deploy(last)
+			} else {
+				s.Run(16 * time.Hour)
+			}
+			s.expect(last.Generation, want)
+			equal(t, "whether the data is there at last", s.machines[0].data[web], next.Rollback)
+		}
+	}
+}
+
 func TestFilesThatWaitedForAHoldRestartNoUserInAFreeze(t *testing.T) {
 	t.Parallel()
 	s, next := withModel(t, intent(1, "a")), filesOf(model, 2, "m2")

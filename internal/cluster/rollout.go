@@ -46,11 +46,7 @@ func (c *Controller) view(a *tracked) *place.View {
 func (c *Controller) plan(a *tracked, waiting ...*order.Version) place.Plan {
 	v := c.view(a)
 	v.Waiting, v.DataObstacle = waiting, c.dataObstacle(a)
-	clock := clockOf(c)
-	if reason, waits := clock.Late(v, calendarOf(c)); waits {
-		v.Untimely = lateNotes[reason]
-	}
-	lookAgain(c, clock)
+	v.Untimely = lateNote(c, v)
 	return place.Want(*v)
 }
 
@@ -83,7 +79,7 @@ func (c *Controller) pursue(a *tracked) {
 	case a.committing:
 		return
 	case plan.Reached == place.Ready:
-		c.change(a, func(r *app.Record) { r.Untried = false })
+		c.change(a, func(r *app.Record) { r.Untried, r.Unplaced = false, false })
 		return
 	case plan.Reached == place.Passed:
 		c.change(a, func(r *app.Record) { r.Passed = true })
@@ -138,6 +134,9 @@ func (c *Controller) move(a *tracked, moves []place.Move) {
 // catchUp tells machines of a purge that they have missed, and of a generation that judges their version anew.
 func (c *Controller) catchUp(a *tracked, slots []*place.Slot) {
 	r := a.Record
+	if r.Phase == app.Removing && lateNote(c, c.view(a)) != "" {
+		return
+	}
 	// While a purge is the newest generation, data of unknown age is older.
 	purging := r.Phase == app.Removing && r.Purged == r.Generation
 	for _, s := range slots {

@@ -28,7 +28,7 @@ func returnTo(r *Record, undone func(generation uint64) bool, goodBelow uint64) 
 
 // keptOut reports whether a generation has begun and changed nothing, so that an intent's leave to break a freeze must not let it through.
 func keptOut(r *Record, intent message.Intent, generation uint64) bool {
-	return intent.BreaksFreeze && generation == r.Generation && r.Timed == generation && r.NothingTried()
+	return intent.BreaksFreeze && generation == r.Generation && r.Timed == generation && NothingChanged(r)
 }
 
 // ownChoice is what the cluster has run that a return goes to. It is false if there is none, or the ground's target comes first.

@@ -119,6 +119,7 @@ func (r *Record) Learn(value known.App, now int64) bool {
 		}
 		r.Generation, r.Intent, r.Required, r.Rollback = begun.Generation, begun.Intent, begun.Required, begun.Rollback
 		r.Protected, r.Passed, r.Untried, r.Lost, r.Note, r.Former, r.Left = false, false, false, nil, "", begun.Former, begun.Left
+		r.Unplaced = false
 	}
 	r.Ties, r.Replaced = begun.Ties, begun.Replaced.Restarted(value.Restart)
 	r.Gap = r.Gap || max(begun.Generation, value.Floor.Generation) > max(before.Generation, before.Floor.Generation)

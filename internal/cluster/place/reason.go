@@ -47,7 +47,7 @@ func (d *draft) reason() Reason {
 func (d *draft) blocker() string {
 	r, target := d.Record, d.target
 	if target == nil {
-		return stuck(d.slots)
+		return cmp.Or(stuck(d.slots), d.Untimely)
 	}
 	stateful, seatless := target.Spec.Stateful, r.SeeksMachines() && len(d.seats) == 0
 	switch {

@@ -135,7 +135,7 @@ func (d *draft) choosePace() pace {
 		return paused
 	case !d.target.Spec.IsService():
 		return free
-	case r.NothingTried():
+	case app.NothingChanged(r):
 		return paused
 	}
 	replacesService := r.Good != nil && r.Good.Spec.IsService() && r.Good.ID != d.target.ID

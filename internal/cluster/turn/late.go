@@ -10,20 +10,23 @@ import (
 // A generation may begin in time, and then wait for days, as for a machine that is off. While it has
 // changed nothing, nothing is lost if it waits for the calendar again.
 
-// IsTimed reports whether that goes for a waiting intent that is about to begin. Going back is urgent,
-// and a freeze must not fall between the members of a group.
+// IsTimed reports whether that goes for a waiting intent that is about to begin.
+// A freeze must not fall between the members of a group, nor between their rollbacks.
 func IsTimed(r *app.Record, intent message.Intent, reached func(when int64) bool) bool {
-	isPlain := !intent.Rollback && !intent.Remove && !intent.LastGood && len(intent.Ties.Group) == 0
-	return isPlain && r.App != spec.SelfApp && !r.Behind() && !r.PassesCalendar(intent, reached)
+	isAlone := len(app.WithTarget(r, intent).Ties.Group) == 0 && (!intent.Rollback || len(r.Ties.Group) == 0)
+	return isAlone && r.App != spec.SelfApp && !r.Behind() && !r.PassesCalendar(intent, reached)
 }
 
 // Late says what in a calendar the current generation waits for, if anything.
 func (c *Clock) Late(v *place.View, calendar message.Calendar) (reason message.Reason, waits bool) {
-	r := v.Record
-	if !r.Phase.Undecided() || r.Timed != r.Generation || app.IsFiles(r.Version) || !isUntouched(v) {
-		return 0, false
+	switch r := v.Record; {
+	case r.Timed != r.Generation:
+	case r.Phase == app.Removing && !isOrdered(v):
+		return c.awaitsAgain(v, calendar, spec.App{})
+	case r.Phase.Undecided() && !app.IsFiles(r.Version) && isUntouched(v):
+		return c.awaitsAgain(v, calendar, r.Version.Spec)
 	}
-	return c.awaitsAgain(v, calendar, r.Version.Spec)
+	return 0, false
 }
 
 // LateFor is Late for the current generation of some Files, and a settled service that has yet to be restarted on them.
@@ -50,13 +53,13 @@ func awaitsFiles(user, files *app.Record) bool {
 
 // awaitsAgain is Awaits for the rollout of a spec, on behalf of a generation that has begun.
 func (c *Clock) awaitsAgain(v *place.View, calendar message.Calendar, rolled spec.App) (reason message.Reason, waits bool) {
-	r, work := v.Record, message.WorkOf(rolled, v.Size, true)
+	r, work := v.Record, message.WorkOf(rolled, v.Size, !v.Record.Rollback)
 	if c.Elapsed-v.Progressed < v.Grace() { // the time that machines take to get its release is no reason to miss a window
 		work.Length = 0
 	}
 	for _, later := range r.Waiting {
-		// These cannot pass a required generation.
-		if r.Required && later.BreaksFreeze {
+		// These cannot pass a required generation, or a removal.
+		if (r.Required || r.Phase == app.Removing) && later.BreaksFreeze {
 			return 0, false
 		} else if r.Required && later.Rollback {
 			work.Window = spec.Window{}
@@ -69,5 +72,15 @@ func (c *Clock) awaitsAgain(v *place.View, calendar message.Calendar, rolled spe
 func isUntouched(v *place.View) bool {
 	r := v.Record
 	isUnplaced := len(r.Version.Spec.Hooks.BeforeRollout) == 0 && !r.Passed && !v.IsPlaced(r.Version)
-	return r.NothingTried() || r.Hook == nil && (r.Phase == app.Hooking || isUnplaced)
+	return app.NothingChanged(r) || r.Hook == nil && (r.Phase == app.Hooking || isUnplaced)
+}
+
+// isOrdered reports whether any machine is known to have had an order of the current generation.
+func isOrdered(v *place.View) bool {
+	for _, s := range v.Slots {
+		if s != nil && s.Generation >= v.Record.Generation {
+			return true
+		}
+	}
+	return false
 }
