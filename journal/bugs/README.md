@@ -384,6 +384,7 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [The ground let go of the last good release while its cluster recovered](good-release-dropped-after-a-loss.md)
 - [A paused generation began from a log that was older than its pause](old-log-lifts-a-pause.md)
 ## Rollouts, reverts and holds
+- [A failed commit took an app back from under one that stayed](failed-commit-takes-an-app-from-under-another.md)
 - [A late deploy, rollback or purge still acted in a freeze](late-generation-acts-in-a-freeze.md)
 - [Power cuts opened a wave for a release that always crashes](power-cuts-open-a-wave.md)
 - [An upgrade that could do nothing before a freeze ran its migration inside it](late-rollout-runs-in-a-freeze.md)

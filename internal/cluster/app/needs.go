@@ -85,6 +85,12 @@ func (r *Record) ReliesOn(name string, generation uint64) bool {
 	return awaited.Need == generation && r.TargetOrigin() >= awaited.Since && Needs(r.Target(), name)
 }
 
+// ReliesOnGeneration is ReliesOn for another record's generation, or the deploy that this repeats.
+func ReliesOnGeneration(user, needed *Record) bool {
+	again := needed.Ties.Again
+	return needed.Generation != 0 && user.ReliesOn(needed.App, needed.Generation) || again != 0 && user.ReliesOn(needed.App, again)
+}
+
 // Needs reports whether a version, which may be nil, needs or uses an app.
 func Needs(version *order.Version, name string) (yes bool) {
 	if version != nil {
