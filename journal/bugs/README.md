@@ -6,6 +6,9 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [`queue cancel` ran a finished job again](cancel-runs-an-old-job.md)
 - [A cancellation began in a freeze, on an earlier deploy's leave](cancellation-borrows-a-spent-leave.md)
 - [A wave never opened, a group was left behind, and `apply` ended at 10,000 sites](bounds-drop-a-wave-and-a-group.md)
+- [An urgent rollback waited behind the intents of a wide bulk deploy](urgent-behind-bulk-intents.md)
+- [A carrier passed its budget after a site was retired](carrier-passes-its-budget.md)
+- [With own artifacts, a hotfix timed out and a dry run took minutes](own-artifacts-are-square.md)
 - [Old code met a need on every cluster but the first](first-cluster-speaks-for-all.md)
 - [One cluster ran another's own artifact](one-cluster-runs-anothers-artifact.md)
 - [`queue cancel` started the old release on migrated data](cancel-undoes-a-held-failure.md)

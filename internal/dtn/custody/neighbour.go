@@ -6,6 +6,7 @@ import (
 	"lodestar/internal/dtn/bundle"
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/dtn/fleet"
+	"lodestar/internal/dtn/flood"
 	"lodestar/internal/dtn/link"
 	"lodestar/internal/dtn/schedule"
 	"lodestar/internal/dtn/transfer"
@@ -163,11 +164,7 @@ func (u linkUser) nextWork(node contact.Node, worst link.Class, offer *link.Offe
 		}
 	}
 	for class := link.Control; class <= worst; class++ {
-		for u.takesNotices(peer, offer, class) {
-			held := u.flood.Next(peer.Site, class, class == link.Bulk && u.takesFetched(peer, offer))
-			if held == nil {
-				break
-			}
+		for held := u.nextNotice(peer, class, offer); held != nil; held = u.nextNotice(peer, class, offer) {
 			f := peer.channel.Launch(&transfer.Flight{Notice: held, Precedence: class})
 			if out, ok := peer.channel.Frame(f); ok {
 				return out, true
@@ -185,6 +182,20 @@ func (u linkUser) nextWork(node contact.Node, worst link.Class, offer *link.Offe
 		}
 	}
 	return link.Outgoing{}, false
+}
+
+func (u linkUser) nextNotice(peer *peer, class link.Class, offer *link.Offer) (held *flood.Notice) {
+	takesSmall := u.takesNotices(peer, offer, link.Control)
+	if takesSmall && class == link.Control {
+		held = u.flood.Next(peer.Site, class, false)
+	}
+	if takesSmall && held == nil {
+		held = flood.NextYielded(u.flood, peer.Site, class)
+	}
+	if held == nil && class != link.Control && u.takesNotices(peer, offer, class) {
+		held = u.flood.Next(peer.Site, class, class == link.Bulk && u.takesFetched(peer, offer))
+	}
+	return held
 }
 
 func (u linkUser) Again(node contact.Node, tag uint64) (link.Outgoing, bool) {

@@ -59,8 +59,8 @@ func (n *Node) Post(kind message.Kind, to contact.Node, key string, body []byte)
 	n.flood.Post(message.Slot{Kind: kind, From: n.fleet.Self.Node, To: to, Key: key}, body, false)
 }
 
-// PostWithPriority is Post for a notice that may be large. If it is, pieces of a
-// better priority go before it on every hop.
+// PostWithPriority is Post for a notice that may be large, or one of very many. If
+// so, work of a better priority goes before it on every hop.
 func (n *Node) PostWithPriority(kind message.Kind, to contact.Node, key string, body []byte, priority message.Priority) {
 	n.Post(kind, to, key, body)
 	n.flood.Prioritize(message.Slot{Kind: kind, From: n.fleet.Self.Node, To: to, Key: key}, priority)

@@ -55,6 +55,8 @@ type posting struct {
 	body []byte
 	// priority is set only for a large body.
 	priority *message.Priority
+	// yields is as in message.Notice.
+	yields message.Priority
 	// urgent is set if it is not to wait for its signature behind many others.
 	urgent bool
 	// make, if set, gives the body at the moment of signing.
@@ -176,18 +178,18 @@ func (f *Flood) Post(slot message.Slot, body []byte, lazy bool) {
 	}
 }
 
-// Prioritize has a posted notice, if it is large, wait its turn among the pieces.
+// Prioritize is Rank, and has a large notice wait its turn among the pieces. One that has left with a worse priority goes again.
 func (f *Flood) Prioritize(slot message.Slot, priority message.Priority) {
 	p := f.outbox.posted[slot]
 	if p == nil {
 		return
 	}
-	p.urgent = priority == message.Urgent
-	if p.line != nil {
-		f.outbox.wake(p)
-	}
+	raised := priority < p.yields
+	Rank(f, slot, priority)
 	if len(p.body) >= largeNotice && (p.priority == nil || *p.priority != priority) {
-		p.priority = &priority
+		p.priority, raised = &priority, true
+	}
+	if raised {
 		f.queuePosting(p, false)
 	}
 }
@@ -350,7 +352,7 @@ func (f *Flood) stamp(p *posting, batch []stamped) *Notice {
 	if to := f.fleet.Sites[p.slot.To]; p.slot.Kind == message.KindShipment && to != nil && to.SeenShipment == f.outbox.stamp {
 		f.outbox.stamp.Count++
 	}
-	held := &Notice{Notice: message.Notice{Slot: p.slot, Stamp: f.outbox.stamp, Body: p.body, Priority: p.priority}}
+	held := &Notice{Notice: message.Notice{Slot: p.slot, Stamp: f.outbox.stamp, Body: p.body, Priority: p.priority, Yields: p.yields}}
 	cuts := f.loop.Elapsed()-f.outbox.activated > cutoffDelay || f.route(p.slot).recutIn == termOf(f.outbox.stamp)
 	if f.fleet.Self.Role != message.Relay && cuts {
 		held.Cutoff = f.cutoff(held, batch)

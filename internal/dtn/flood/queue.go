@@ -25,7 +25,8 @@ const (
 // noticeQueue is what waits for one neighbour.
 type noticeQueue struct {
 	// lines holds small notices by urgency, large ones by priority, parcels by tier, and the parts of crates by priority.
-	lines [crateLines + int(message.Bulk)][]*Notice
+	lines    [crateLines + int(message.Bulk)][]*Notice
+	yielding yielding
 	// back is to be sent once, towards its sender.
 	back *Notice
 	// lastSite is whose part of a crate went last, at each priority.
@@ -51,7 +52,8 @@ func classOf(line int) link.Class {
 
 // Queued reports whether a notice waits for a neighbour.
 func (f *Flood) Queued(held *Notice, peer *fleet.Site) bool {
-	return slices.Contains(f.queue(peer).lines[held.line()], held)
+	q := f.queue(peer)
+	return slices.Contains(q.lines[held.line()], held) || slices.Contains(*q.yielding.lineOf(held), held)
 }
 
 func (f *Flood) queue(peer *fleet.Site) *noticeQueue {
@@ -123,14 +125,17 @@ func (f *Flood) Offer(held *Notice, peer *fleet.Site) {
 	if held.parcelLine != 0 && !f.TakesParcels(peer) || held.crateLine != 0 && !f.TakesCrates(peer) {
 		return
 	}
-	queue := &f.queue(peer).lines[held.line()]
-	if len(*queue) == cap(*queue) {
-		*queue = slices.DeleteFunc(*queue, func(old *Notice) bool { return old.gone })
-	}
-	*queue = append(*queue, held)
+	enqueue(&f.queue(peer).lines[held.line()], held)
 	if peer.Open {
 		f.config.Links.Wake(peer.Node)
 	}
+}
+
+func enqueue(line *[]*Notice, held *Notice) {
+	if len(*line) == cap(*line) {
+		*line = slices.DeleteFunc(*line, func(old *Notice) bool { return old.gone })
+	}
+	*line = append(*line, held)
 }
 
 // StillToSend is false once a notice is replaced, or the neighbour has it.
@@ -292,7 +297,7 @@ func (f *Flood) Next(peer *fleet.Site, worst link.Class, withParts bool) *Notice
 			}
 			held := (*line)[at]
 			*line = slices.Delete(*line, at, at+1)
-			if f.StillToSend(held, peer) && !f.giveUpPart(held, peer) {
+			if f.StillToSend(held, peer) && !f.giveUpPart(held, peer) && !q.yielding.yields(held, line, peer, f.loop.Elapsed()) {
 				return held
 			}
 		}

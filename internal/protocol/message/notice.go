@@ -104,6 +104,8 @@ type Notice struct {
 	Encrypted []byte `cbor:"21,keyasint,omitempty"`
 	// Priority is set on a large notice, which then waits its turn among the pieces.
 	Priority *Priority `cbor:"50,keyasint,omitempty"`
+	// Yields is that of the work which a small notice serves. Unless it is Urgent, very many such notices give way to better work.
+	Yields Priority `cbor:"51,keyasint,omitempty"`
 }
 
 // Trust signs and encrypts as this site, and checks the others' signatures.
