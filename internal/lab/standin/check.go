@@ -24,6 +24,7 @@ func (r *run) checkEveryRow(ctx context.Context) error {
 		return err
 	}
 	r.result.since("the whole status", began)
+	rows = slices.DeleteFunc(rows, func(row api.Status) bool { return row.Cluster == outsideSite }) // `wait` has judged it
 	if !r.truth.settled(rows, r.inContact) {
 		r.truth.find("some rows that had settled are shown to wait again")
 	}

@@ -34,7 +34,8 @@ func (h *host) install(installation *config.Installation) error {
 		away[cluster.Name] = closed(cluster)
 	}
 	nodes := slices.DeleteFunc(installation.Nodes(), func(n config.Node) bool {
-		return !hosts.IsLocal(n.Listen) || n.Role != config.Ground && (!h.options.Real || away[n.Site])
+		always := n.Role == config.Ground || n.Site == outsideSite || n.Site == outsideRelay
+		return !hosts.IsLocal(n.Listen) || !always && (!h.options.Real || away[n.Site])
 	})
 	for i := range nodes {
 		nodes[i].Listen = hosts.ListenAt(nodes[i].Listen)

@@ -33,8 +33,12 @@ func (r *run) overload(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := r.timeOutside(ctx, outsideAtRest, time.Time{}); err != nil {
+		return err
+	}
 	draw, end := rand.New(rand.NewPCG(r.Seed, 3)), time.Now().Add(r.Steady)
 	operators, ctx := errgroup.WithContext(ctx)
+	operators.Go(func() error { return r.timeOutside(ctx, outsideUnderLoad, end) })
 	operators.Go(func() error {
 		wait.For(ctx, r.Steady/2)
 		return rollBack(time.Now())

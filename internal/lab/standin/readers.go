@@ -134,7 +134,7 @@ func (r *run) screen(ctx context.Context, client *api.Client, searches []api.Sea
 		requests.Go(func() error { return weigh(client.AlertSummary(ctx, search)) })
 		requests.Go(func() error {
 			summary, err := client.Summary(ctx, search)
-			if err == nil && (summary.Clusters != r.Sites || search.Apps == "" && summary.Rows < r.Sites*r.Apps) {
+			if err == nil && (summary.Clusters != len(r.layout.fleet.Clusters) || search.Apps == "" && summary.Rows < r.Sites*r.Apps) {
 				r.truth.find("a summary has %d rows on %d clusters", summary.Rows, summary.Clusters)
 			}
 			return weigh(summary, err)

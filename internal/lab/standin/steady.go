@@ -29,6 +29,7 @@ func (r *run) steady(ctx context.Context) error {
 	sizes := rand.NewZipf(draw, 1.7, 1, mostTargets-1)
 	operators, ctx := errgroup.WithContext(ctx)
 	end := time.Now().Add(r.Steady)
+	operators.Go(func() error { return r.timeOutside(ctx, outsideUnderLoad, end) })
 	operators.Go(func() (err error) {
 		for err == nil && time.Now().Before(end) {
 			err = r.beside(ctx, 0, func() error { return nil })
