@@ -37,10 +37,10 @@ func (c Carrier) Common() int64 { return c.Budget.Bytes - c.Budget.Bytes/ownPart
 // Pooled reports whether a bearer may borrow from its carrier's budget.
 func (b Bearer) Pooled() bool { return b.Carrier.Budget.Bytes > 0 }
 
-// WithLoan is the bearer with some more bytes in one period's budget.
+// WithLoan is the bearer with some more bytes in one period's budget, or fewer.
 func (b Bearer) WithLoan(period, bytes int64) Bearer {
-	if bytes > 0 {
-		b.Grants = append(slices.Clip(b.Grants), Grant{Period: period, Bytes: bytes})
+	if bytes != 0 {
+		b.Grants = append(slices.Clip(b.Grants), Grant{Period: period, Bytes: max(bytes, 1-b.Budget.Bytes)})
 	}
 	return b
 }

@@ -1,6 +1,7 @@
 package link
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -11,6 +12,9 @@ import (
 // Each bearer of a carrier that has a budget keeps to a Limit, just as any bearer does. That begins as its own
 // part, and the hub raises it with loans from the rest, so the Limits never add up to more than the budget.
 // No byte is spent without the hub's credit, so a loan that a new leader has not heard of costs nothing.
+//
+// Own parts grow when sites leave or the budget rises, and a site that joins brings a new one. What the budget no longer
+// has for that is withheld, as a loan below zero.
 //
 // The sites store their own counts, and the sum of all as it stood at their last credit. A hub
 // that comes back old or empty lends nothing until they have had the time to call.
@@ -49,6 +53,8 @@ type pool struct {
 // loan is one account's part in a pool.
 type loan struct {
 	lent int64
+	// own is the own part beside which that was lent.
+	own int64
 	// These are what the pool's sums have of it.
 	claimed, used int64
 	unheard       bool
@@ -100,7 +106,14 @@ func (p *pool) note(a *account) {
 		}
 		p.reviewing.Within(0)
 	}
-	now := loan{lent: a.loan.lent, used: a.Own + a.Peers + max(-a.balance, 0), unheard: !a.settled}
+	own, lent := a.terms.Budget.Bytes, a.loan.lent
+	if grown := own - a.loan.own; a.loan.own > 0 && grown > 0 {
+		lent -= grown
+		p.reviewing.Within(0)
+	} else if a.loan.own > 0 && lent < 0 {
+		lent = min(lent-grown, 0)
+	}
+	now := loan{lent: lent, own: own, used: a.Own + a.Peers + max(-a.balance, 0), unheard: !a.settled}
 	// An exception is the administrator's, and takes nothing from the others.
 	now.claimed = max(a.terms.Budget.Bytes+now.lent, now.used-(a.terms.Allowance(a.Period)-a.terms.Budget.Bytes))
 	if a.loan.unheard {
@@ -136,6 +149,24 @@ func (p *pool) recall(a *account, theirs count) {
 // left is what can still be lent.
 func (p *pool) left() int64 { return max(p.carrier.Budget.Bytes-p.claimed-p.unknown, 0) }
 
+// balance withholds what the Limits add up to beyond the budget, in proportion to what each has yet to use.
+// Otherwise it gives back what was withheld, as far as the reserve allows.
+func (p *pool) balance() {
+	over, unused := p.claimed+p.unknown-p.carrier.Budget.Bytes, p.claimed-p.used
+	for _, a := range p.members {
+		if a.pool() == nil {
+			continue
+		}
+		if over > 0 && unused > 0 {
+			share := math.Ceil(float64(max(a.loan.claimed-a.loan.used, 0)) * min(float64(over)/float64(unused), 1))
+			a.loan.lent = max(a.loan.lent-int64(share), 1-a.loan.own) // a Limit of zero is none
+		} else if a.loan.lent < 0 {
+			a.loan.lent = min(a.loan.lent+max(p.left()-p.carrier.Reserve(), 0), 0)
+		}
+		a.limit()
+	}
+}
+
 // restart is for a new spell of activity, or the end of one.
 func (p *pool) restart() {
 	p.began, p.lends = p.layer.loop.Elapsed(), false
@@ -144,7 +175,7 @@ func (p *pool) restart() {
 
 // needs is the loan that leaves a bearer some bytes for work, beyond what it holds back for reports and calls.
 func (a *account) needs(bytes int64) int64 {
-	return max(a.Own+a.Peers+max(-a.balance, 0)+bytes-a.terms.Left(a.Period, 0), 0)
+	return max(a.Own+a.Peers+max(-a.balance, 0)+bytes-a.terms.Left(a.Period, 0), min(a.loan.lent, 0))
 }
 
 // lend raises a bearer's loan towards some amount.
@@ -186,7 +217,7 @@ func (p *pool) review() {
 	for _, a := range p.members {
 		a.limit()
 		// The site may yet grant what is being asked, or spend on the Limit that it last heard.
-		keeps := a.needs(headroom + a.step)
+		keeps := max(a.needs(headroom+a.step), 0)
 		switch {
 		case a.pool() == nil || a.loan.lent <= keeps:
 		case now-a.path.worked < loanLife:
@@ -196,6 +227,7 @@ func (p *pool) review() {
 			a.limit()
 		}
 	}
+	p.balance()
 	p.told = p.left()
 	for _, a := range p.members {
 		a.topUp()

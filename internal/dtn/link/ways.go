@@ -52,6 +52,8 @@ type Way struct {
 	// Lent is what the hub has added to the Period's budget from the carrier's, and Lendable what it had left to lend.
 	Lent     int64 `cbor:"541,keyasint,omitempty"`
 	Lendable int64 `cbor:"542,keyasint,omitempty"`
+	// Unlisted is what the carrier has used in the Period beyond the counts of its bearers, as for sites that have left.
+	Unlisted int64 `cbor:"543,keyasint,omitempty"`
 }
 
 // Offer is room on one bearer, for a bundle of class Worst or better.
@@ -110,7 +112,7 @@ func (p *peer) way() Way {
 		way.Used, way.Period = p.account.used(), p.account.Period
 		way.Sent, way.Crossed = p.account.Own-p.account.balance, p.crossed()
 		if pool := p.account.pool(); pool != nil {
-			way.Lent, way.Lendable = p.account.loan.lent, pool.left()
+			way.Lent, way.Lendable, way.Unlisted = p.account.loan.lent, pool.left(), pool.unknown
 		}
 	} else {
 		way.Uncounted = p.ip && len(p.Layer.plan.Bearers(p.self, p.node)) > 0

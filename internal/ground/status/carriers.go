@@ -19,6 +19,8 @@ type carriage struct {
 	sites map[contact.Node]bool
 	// used is the sum of its bearers' counts. lendable is the least that any was told, which is the latest but for loans taken back.
 	used, lendable int64
+	// unlisted is the part of used that none of them has.
+	unlisted int64
 }
 
 func carriages(v View) []*carriage {
@@ -44,7 +46,8 @@ func carriages(v View) []*carriage {
 		period, used := fleet.Count(b, way, v.now)
 		c.used += used
 		if b.Pooled() && way.Period == period {
-			c.lendable = min(c.lendable, way.Lendable)
+			more := max(way.Unlisted-c.unlisted, 0)
+			c.lendable, c.unlisted, c.used = min(c.lendable, way.Lendable), c.unlisted+more, c.used+more
 		}
 	}
 	return slices.SortedFunc(maps.Values(all), func(a, b *carriage) int { return cmp.Compare(a.Name, b.Name) })
