@@ -191,7 +191,11 @@ func (c *Client) tryDeploy(ctx context.Context, submission Submission, artifacts
 	}
 	for i, artifact := range distinct {
 		sizes[i].Added = map[string]int64{}
-		for _, base := range guessed.Bases {
+		bases := guessed.Bases
+		if len(guessed.OwnBases) > 0 {
+			bases = guessed.OwnBases[artifact.ID().String()]
+		}
+		for _, base := range bases {
 			if sizes[i].Added[base], err = c.added(ctx, artifact, base); err != nil {
 				return Saved{}, nil, err
 			}

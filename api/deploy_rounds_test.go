@@ -1,11 +1,13 @@
 package api_test
 
 import (
+	"fmt"
 	"io"
 	"net/http"
 	"os"
 	"path"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -88,6 +90,27 @@ func TestADryRunOffersAGuess(t *testing.T) {
 		}).TryDeployEach(t.Context(), submission, api.Artifacts{"": artifact})
 		if err != nil || !offered.Load() {
 			t.Errorf("offered is %v, and the dry run gave %v", offered.Load(), err)
+		}
+	})
+}
+
+func TestADryRunComparesAnOwnArtifactOnlyWithItsClustersReleases(t *testing.T) {
+	nettest.Test(t, func(t *testing.T) {
+		submission, artifact := smallDeploy(t)
+		id, compared := artifact.ID().String(), 0
+		_, err := dial(t, time.Minute, func(w http.ResponseWriter, r *http.Request) {
+			switch path.Base(r.URL.Path) {
+			case "missing":
+				_, _ = w.Write(wire.Encode([]uint32{}))
+			case "added":
+				compared++
+				_, _ = w.Write(wire.Encode(0))
+			default:
+				_, _ = fmt.Fprintf(w, `{"bases": [%[1]q, %[2]q], "ownBases": {%[1]q: [%[2]q]}}`, id, strings.Repeat("0", len(id)))
+			}
+		}).TryDeployEach(t.Context(), submission, api.Artifacts{"mars": artifact})
+		if err != nil || compared != 1 {
+			t.Errorf("it was compared with %d, and the dry run gave %v", compared, err)
 		}
 	})
 }

@@ -269,6 +269,8 @@ type Saved struct {
 	Follows *uint64 `json:"follows,omitempty"`
 	// Bases are a trial's too: the clusters' releases against which it could only guess.
 	Bases []string `json:"bases,omitempty"`
+	// OwnBases takes their place if each cluster has its own release. It lists them for each release that the ground lacks.
+	OwnBases map[string][]string `json:"ownBases,omitempty"`
 	// Rivals are those of Bases that a cluster has while an upgrade travels, and those upgrades.
 	// If two lack as many bytes of the release, only a sample against each tells which it was built on.
 	Rivals []string `json:"rivals,omitempty"`

@@ -15,7 +15,7 @@ type releaseStep = func(ledger.Submit, digest.Sum, func(ledger.Submit, error))
 // otherwise be measured against every other cluster's, and a command for 1,500 sites would be too large to save.
 // The first is still shown all, since the ledger takes its bases for all that the proposer knew of.
 func onItsClusters(g *Ground, submission api.Submission, step releaseStep) releaseStep {
-	if !submission.OwnReleases || submission.Hotfix != nil {
+	if !submission.OwnReleases {
 		return step
 	}
 	targets := map[digest.Sum][]string{}
@@ -23,6 +23,9 @@ func onItsClusters(g *Ground, submission api.Submission, step releaseStep) relea
 	for _, cluster := range clusters {
 		release := submission.ReleaseFor(cluster)
 		targets[release] = append(targets[release], cluster)
+		if fix := submission.Hotfix.ReleaseFor(cluster); !fix.IsZero() && fix != release {
+			targets[fix] = append(targets[fix], cluster)
+		}
 	}
 	return func(whole ledger.Submit, id digest.Sum, done func(ledger.Submit, error)) {
 		if id == submission.Release || targets[id] == nil || whole.Refused != nil {
@@ -50,6 +53,15 @@ func partFor(g *Ground, submit ledger.Submit, clusters []string) ledger.Submit {
 	}
 	if submit.Specs != nil {
 		submit.Specs = specsOf(submit, clusters)
+	}
+	if whole := submit.Submission.Hotfix; whole != nil && whole.Releases != nil {
+		submit.Submission.Hotfix = new(*whole)
+		submit.Submission.Hotfix.Releases = map[string]digest.Sum{}
+		for _, cluster := range clusters {
+			if fix, has := whole.Releases[cluster]; has {
+				submit.Submission.Hotfix.Releases[cluster] = fix
+			}
+		}
 	}
 	submit.Submission.Targets, submit.Submission.Releases, submit.Measure, submit.Away = api.Targets{Clusters: clusters}, releases, ledger.Measure{}, nil
 	return withBases(g, submit, submit.Submission, clusters)

@@ -55,3 +55,47 @@ func TestWhatIsDerivedFromAClustersOwnReleaseIsToldToItAlone(t *testing.T) {
 		}
 	}
 }
+
+func TestAHotfixOfOwnReleasesIsMeasuredOnlyAgainstWhatEachClusterHas(t *testing.T) {
+	s := newTrio(t, 3)
+	names := s.widen(20)
+	s.save(ownDeploy(1, names...))
+	for _, fix := range []*api.Hotfix{{}, {Releases: ownDeploy(3, names...).Releases}} {
+		deploy := ownDeploy(2, names...)
+		deploy.Hotfix = fix
+		attempt := &saving{g: s.leader().ground, caller: lt.Admin, given: api.Trial{Submission: deploy, Earnest: true}}
+		prepare(attempt, func(error) {})
+		s.Run(time.Second)
+		for i := 1; i < len(names); i++ {
+			for _, id := range []digest.Sum{deploy.ReleaseFor(names[i]), fix.ReleaseFor(names[i])} {
+				if bases := attempt.submit.Further[id.Short()].Bases; !id.IsZero() && (len(bases) > len(names)/2 || !slices.Contains(bases, lt.Release(1000+i))) {
+					t.Fatalf("a release of %s is measured against %d", names[i], len(bases))
+				}
+			}
+		}
+		if attempt.submit.Submission.Hotfix != fix {
+			t.Error("the whole has lost some of its hotfix")
+		}
+	}
+}
+
+func TestADryRunNamesTheBasesOfEachOwnRelease(t *testing.T) {
+	s := newTrio(t, 3)
+	names := s.widen(3)
+	s.save(ownDeploy(1, names...))
+	var bases map[string][]string
+	deployer := api.Caller{Name: "ci", Grants: []api.Grant{{Role: api.Deployer, Apps: []string{lt.App}}}}
+	s.leader().ground.config.Uploaded = func(string, digest.Sum) bool { return false }
+	s.leader().ground.Try(deployer, api.Trial{Submission: ownDeploy(2, names...), Size: 1}, func(saved api.Saved, err error) {
+		if err != nil {
+			t.Error(err)
+		}
+		bases = saved.OwnBases
+	})
+	s.Run(time.Second)
+	for i := 1; i < len(names); i++ {
+		if own := bases[lt.Release(2000+i).String()]; !slices.Equal(own, []string{lt.Release(1000 + i).String()}) {
+			t.Errorf("the release of %s is to be compared with %v", names[i], own)
+		}
+	}
+}

@@ -42,6 +42,8 @@ type saving struct {
 	// foreign are the releases that the caller may not name, and guessed is as in asTold.
 	foreign []digest.Sum
 	guessed []string
+	// guessedFor has those of each release, if every cluster has its own.
+	guessedFor map[string][]string
 	// answer ends the list, once a step has set it.
 	answer *api.Saved
 }

@@ -66,7 +66,13 @@ func (s *saving) estimate(submit ledger.Submit, id digest.Sum, done func(ledger.
 	submit.Guessed = true
 	submit.Measured(id, measured)
 	if s.guessed == nil {
-		s.guessed = append(unknown, untold...)
+		s.guessed = slices.Concat(unknown, untold)
+	}
+	if s.guessedFor == nil {
+		s.guessedFor = map[string][]string{}
+	}
+	if submit.Submission.OwnReleases {
+		s.guessedFor[id.String()] = append(append([]string{}, unknown...), untold...)
 	}
 	done(submit, nil)
 }
@@ -117,7 +123,7 @@ func forecast(s *saving, next func(error)) {
 		case err != nil:
 			next(err)
 		case refusal == nil:
-			quoted[0].Bases, quoted[0].Rivals = s.guessed, rivalsAmong(g.ledger, s.submit, s.guessed)
+			quoted[0].Bases, quoted[0].OwnBases, quoted[0].Rivals = s.guessed, s.guessedFor, rivalsAmong(g.ledger, s.submit, s.guessed)
 			g.foreseeRemoval(submission, withLargest(withWarnings(quoted[0], s.submit), s.submit.Largest), s.answering(next))
 		case s.given.Earnest:
 			s.submit.Refused = refusal
