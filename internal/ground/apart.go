@@ -35,11 +35,26 @@ func (d *decider) decideApart(lane ledger.Lane) {
 }
 
 // overtake has an urgent command go before a wide one that is being decided. That one's work is then of no use.
-func (d *decider) overtake() {
-	if a := d.apart; a != nil && a.lane != ledger.UrgentLane && a.overtaken < mostOvertaken {
+func (d *decider) overtake(urgent pending) {
+	switch a := d.apart; {
+	case a == nil, a.overtaken >= mostOvertaken:
+	case a.lane != ledger.UrgentLane:
 		a.overtaken++
 		d.putBack()
+	case !urgent.wide:
+		d.putBack() // passWide counts it
 	}
+}
+
+// passWide brings the urgent commands that have few targets to the front, if a wide one is there and may still give way.
+func passWide(lane []pending) {
+	isNarrow := func(command pending) bool { return !command.wide }
+	if !lane[0].wide || lane[0].overtaken >= mostOvertaken || !slices.ContainsFunc(lane, isNarrow) {
+		return
+	}
+	lane[0].overtaken++
+	narrow := slices.DeleteFunc(slices.Clone(lane), func(command pending) bool { return command.wide })
+	copy(lane, append(narrow, slices.DeleteFunc(slices.Clone(lane), isNarrow)...))
 }
 
 func (d *decider) putBack() {

@@ -145,7 +145,7 @@ func (d *decider) enqueueIn(lane ledger.Lane, command pending) {
 	command.wide = (lane == ledger.UrgentLane || lane == ledger.OperatorsLane) && ledger.IsWide(d.ledger, command.Command, d.wide)
 	d.lanes[lane] = append(d.lanes[lane], command)
 	if lane == ledger.UrgentLane {
-		d.overtake()
+		d.overtake(command)
 	}
 	d.gate.review()
 	d.wake()
@@ -244,6 +244,9 @@ func (d *decider) decide() {
 		return
 	}
 	queue := d.lanes[lane]
+	if lane == ledger.UrgentLane {
+		passWide(queue)
+	}
 	queue[0].wide = queue[0].wide && ledger.IsWide(d.ledger, queue[0].Command, d.wide)
 	if queue[0].wide {
 		d.decideApart(lane)

@@ -106,6 +106,12 @@ func TestUnderOverloadRoutineSubmissionsAreToldToRetryAndUrgentOnesPass(t *testi
 }
 
 func TestAnUrgentCommandOvertakesAReleaseToAllAndStarvesNone(t *testing.T) {
+	for _, priority := range []message.Priority{message.Routine, message.Urgent} {
+		t.Run(priority.String(), func(t *testing.T) { checkOvertaking(t, priority) })
+	}
+}
+
+func checkOvertaking(t *testing.T, priority message.Priority) {
 	s := newTrio(t, 3)
 	names, g := s.widen(usualWide+1), s.leader().ground
 	var order []uint64
@@ -119,7 +125,9 @@ func TestAnUrgentCommandOvertakesAReleaseToAllAndStarvesNone(t *testing.T) {
 			done(generation)
 		})
 	}
-	submit(lt.Deploy(1, names...), func(generation uint64) { wide = generation })
+	toAll := lt.Deploy(1, names...)
+	toAll.Priority = &priority
+	submit(toAll, func(generation uint64) { wide = generation })
 	var last *apart
 	s.RunUntil(time.Minute, func() bool {
 		if now := g.decider.apart; now != nil && now != last {
