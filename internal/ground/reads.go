@@ -65,17 +65,7 @@ func newReaders(g *Ground) *readers {
 // Read answers a question from a view that holds everything saved before the call.
 // The question runs off the loop, beside others, and must keep nothing of the view.
 func Read[T any](g *Ground, caller api.Caller, question func(status.View) (T, error), done func(T, error)) {
-	g.read(func(err error) {
-		if err == nil && g.readers.waiting() >= mostQuestions {
-			err = g.gate.overloaded("takes no more questions")
-		}
-		if err != nil {
-			var none T
-			done(none, err)
-			return
-		}
-		glance(g, caller, question, done)
-	})
+	readSoon(g, caller, func() bool { return false }, question, done)
 }
 
 // Current gives the time, once this replica knows all that was saved before the call. It waits behind no question.
@@ -194,5 +184,5 @@ func answer[T any](l loop.Loop, view status.View, question func(status.View) (T,
 
 // Status is a linearizable read, in order of app and then cluster.
 func (g *Ground) Status(caller api.Caller, query api.Query, done func([]api.Status, error)) {
-	Read(g, caller, func(view status.View) ([]api.Status, error) { return view.Status(query) }, done)
+	ReadRows(g, caller, query, func(view status.View) ([]api.Status, error) { return view.Status(query) }, done)
 }

@@ -47,7 +47,10 @@ type member struct {
 	ground  *ground.Ground
 }
 
-func newRig(t *testing.T) *rig {
+func newRig(t *testing.T) *rig { return newRigOf(t, 0) }
+
+// newRigOf takes ground.Config.Wide.
+func newRigOf(t *testing.T, wide int) *rig {
 	smoke, err := scenario.Load("smoke")
 	if err != nil {
 		t.Fatal(err)
@@ -72,7 +75,7 @@ func newRig(t *testing.T) *rig {
 				Self: 1, Charter: charter, Trust: ring, Loop: p, KV: p.KV(), LAN: p.Net(), Patches: m.depot,
 				Links: radio.Attach(p, link.Config{Self: 1, Ground: 1, Plan: plan}),
 			})
-			m.ground, err = ground.New(ground.Config{Loop: p, KV: p.KV(), Net: p.Net(), Index: index, Depot: m.depot, Files: p.Blobs(), Node: m.node, Keys: ring, Fleet: fleet})
+			m.ground, err = ground.New(ground.Config{Loop: p, KV: p.KV(), Net: p.Net(), Index: index, Depot: m.depot, Files: p.Blobs(), Node: m.node, Keys: ring, Fleet: fleet, Wide: wide})
 			if members[index] = m; err != nil {
 				t.Fatal(err)
 			}

@@ -172,8 +172,10 @@ func (s *Server) addApps() {
 			return view.Wanted(in.query(), in.Generation)
 		})
 	read(s, "/v1/apps", "apps", "Name the apps", func(view status.View, _ nothing) ([]string, error) { return view.Apps() })
-	read(s, "/v1/status", "status", "What is desired and what was observed, for each app and cluster",
-		func(view status.View, in Selection) ([]api.Status, error) { return view.Status(in.query()) })
+	route(s, http.MethodGet, "/v1/status", "status", "What is desired and what was observed, for each app and cluster",
+		func(caller api.Caller, in Selection, done func([]api.Status, error)) {
+			s.ground.Status(caller, in.query(), done)
+		})
 	write(s, http.MethodPost, "/v1/ahead", api.SendAheadAction, "Have a build sent in idle time, or withdraw it", func(caller api.Caller, build api.Build, done func(api.SentAhead, error)) {
 		ground.SendAhead(s.ground, caller, build, done)
 	})
@@ -181,8 +183,10 @@ func (s *Server) addApps() {
 		func(view status.View, in Selection) ([]api.Ahead, error) { return view.Ahead(in.query()) })
 	read(s, "/v1/journeys", "explain", "Where an app's newest generation is, and what it waits for",
 		func(view status.View, in Selection) ([]api.Journey, error) { return view.Explain(in.query()) })
-	read(s, "/v1/history", "history", "An app's generations, newest first",
-		func(view status.View, in paged) ([]api.Generation, error) { return view.History(in.App, in.page()) })
+	route(s, http.MethodGet, "/v1/history", "history", "An app's generations, newest first",
+		func(caller api.Caller, in paged, done func([]api.Generation, error)) {
+			ground.ReadHistory(s.ground, caller, in.App, in.page(), done)
+		})
 }
 
 type newFleet struct {

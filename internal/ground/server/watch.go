@@ -51,8 +51,14 @@ func events[In any](s *Server, path, id, summary string, event any, run func(con
 
 func (s *Server) watch(ctx context.Context, in *watched, send sse.Sender) error {
 	watch := board.Watch{Query: in.query(), Since: board.ParseCursor(in.Since), Brief: in.Since != ""}
+	caller, sent, err := watchWhileUrgent(ctx, s, in, send)
+	if err != nil || sent && in.Once {
+		return err
+	} else if sent {
+		watch.Since = board.Cursor{}
+	}
 	var wholeDue time.Time
-	for caller := callerOf(ctx); ; {
+	for {
 		if !watch.Brief && time.Now().After(wholeDue) {
 			watch.Since = board.Cursor{}
 		}
