@@ -8,7 +8,6 @@ These stand after the first stage on bugs. [The checks](checks-of-4.1.md) have t
 
 | Goal | Result | What holds it |
 |---|---|---|
-| A site's newest dump survives a lost disk | The ground's copy is now safe from `discard`, and the manual's steps work. The restore still waits for a person | The ground has no way to send a crate back. Leaving the file untaken keeps it on the disk that is lost |
 | A restore goes on with one controller dead | [Built, and undone](bugs/restore-waits-for-a-dead-controller.md) | It loaded an older dump where the packer was no keeper |
 | Code returns with its Files after a lost disk | Not tried | The floor must give back the earlier Files |
 | The search finds no wrong history | 114 of 111,724, before the last change to groups | [The search](the-short-histories.md) lacks jobs, Files, waves and the crew. No sample ran beside 4.0, and the changes were not taken out one by one |

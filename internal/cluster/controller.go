@@ -53,7 +53,9 @@ type Config struct {
 	Member *site.Member
 	Depot  depot.Cluster
 	// Crates holds the files of outboxes. HostsAgent is set if this process also runs the machine with its number.
-	Crates     outbox.Store
+	Crates outbox.Store
+	// Blobs is shared with Node.
+	Blobs      disk.Blobs
 	HostsAgent bool
 	// Node is this controller's store-and-forward node, not yet activated.
 	Node   *custody.Node
@@ -523,6 +525,7 @@ func (c *Controller) touchAll() {
 	}
 	if c.office.Role != order.Follower && c.ready() && c.office.Established {
 		c.renewMarks()
+		c.outbox.Recall(lostDumps(c))
 		c.controls.work()
 	}
 }

@@ -9,7 +9,7 @@ import (
 
 func newDock(c *Controller) *outbox.Dock {
 	return outbox.NewDock(outbox.DockConfig{
-		Loop: c.loop, KV: c.config.KV, Net: c.net, Place: c.place, Alone: c.keeper.Seats().Alone,
+		Loop: c.loop, KV: c.config.KV, Blobs: c.config.Blobs, Net: c.net, Place: c.place, Alone: c.keeper.Seats().Alone,
 		Store: c.config.Crates, Link: c.node, Ground: c.config.Ground, Others: c.otherComputers,
 		OwnMachine: func() (int, bool) { return c.keeper.Seats().Holder(c.place), c.config.HostsAgent },
 		GivenUp:    c.isRetiredComputer, Epoch: c.outboxEpoch, GroundEpoch: func() uint64 { return c.heard },

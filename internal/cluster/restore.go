@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"fmt"
 
 	"lodestar/internal/cluster/app"
@@ -119,6 +120,23 @@ func (c *Controller) renewMarks() {
 	if len(newer) > 0 && c.office.CanRecord() {
 		c.recordMarks(newer)
 	}
+}
+
+// lostDumps marks the newest crates that no computer in reach has, of the boxes from which apps are restored.
+func lostDumps(c *Controller) (lost []message.CrateMark) {
+	for _, mark := range c.keeper.Site().Crates {
+		purge := c.keeper.App(mark.Box.App).Purge
+		if mark.Order == 0 || mark.Box == message.OtherBoxes || mark.Generation < purge || !c.outbox.Lacks(mark) {
+			continue
+		}
+		for _, a := range c.apps {
+			if version := cmp.Or(a.Record.Target(), a.Record.Replicated()); version != nil && !version.Spec.Restore.IsZero() && boxOf(version.Spec.Restore) == mark.Box {
+				lost = append(lost, message.CrateMark{Box: mark.Box, Order: mark.Order, Generation: purge})
+				break
+			}
+		}
+	}
+	return lost
 }
 
 func (c *Controller) recordMarks(marks known.Newest) {

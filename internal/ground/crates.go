@@ -11,8 +11,8 @@ import (
 	"lodestar/internal/content/crate"
 	"lodestar/internal/content/depot"
 	"lodestar/internal/content/digest"
+	"lodestar/internal/content/landing"
 	"lodestar/internal/dtn/contact"
-	"lodestar/internal/ground/landing"
 	"lodestar/internal/ground/ledger"
 	"lodestar/internal/platform/loop"
 	"lodestar/internal/protocol/message"
@@ -39,6 +39,7 @@ type crates struct {
 	// line has the senders that wait for a turn to unpack.
 	line      []*sender
 	unpacking int
+	recalls   *recalls
 	opened    atomic.Pointer[openedCrate]
 }
 
@@ -56,7 +57,7 @@ type sender struct {
 }
 
 func newCrates(g *Ground) *crates {
-	c := &crates{g: g, store: landing.Open(g.loop, g.config.Files), senders: map[contact.Node]*sender{}}
+	c := &crates{g: g, store: landing.Open(g.loop, g.config.Files), senders: map[contact.Node]*sender{}, recalls: newRecalls(g)}
 	// It never calls done, so that each new leader is given the last waybill.
 	g.config.Node.Handle(message.KindWaybill, func(notice message.Notice, _ func()) { c.takeBill(notice) })
 	return c
@@ -68,6 +69,7 @@ func (c *crates) forget() {
 		s.review.Stop()
 	}
 	c.senders, c.line = map[contact.Node]*sender{}, nil
+	c.recalls.forget()
 }
 
 func (c *crates) cluster(node contact.Node) string {
@@ -103,6 +105,10 @@ func (c *crates) hasRoom(bytes int64) bool {
 func (c *crates) takeBill(notice message.Notice) {
 	bill, err := wire.Decode[message.Waybill](notice.Body)
 	from, key := notice.Slot.From, notice.Slot.Key
+	if err == nil && key == message.ByRecall && bill.Recall != nil {
+		c.recalls.take(from, c.cluster(from), bill)
+		return
+	}
 	for _, id := range bill.Carried {
 		bill.Crates = append(bill.Crates, id.Short())
 	}

@@ -45,6 +45,8 @@ func (p *process) startCustody(charter message.Charter, settings custody.Config)
 	}
 	if p.Role != config.Ground {
 		p.onCharter = append(p.onCharter, p.keepCharter, p.reviewAddedStandby)
+	}
+	if p.Role != config.Ground && settings.Blobs == nil {
 		if settings.Blobs, err = blobs.Open(p.dataPath("blobs"), p.loop); err != nil {
 			return nil, err
 		}

@@ -203,6 +203,9 @@ func (p *process) startController(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if parts.Blobs, err = blobs.Open(p.dataPath("blobs"), p.loop); err != nil {
+		return err
+	}
 	node, err := p.startCustody(installed.Charter, parts)
 	if err != nil {
 		return err
@@ -212,7 +215,7 @@ func (p *process) startController(ctx context.Context) error {
 	}
 	crates := p.newCrateDepot(depot)
 	controller, err := cluster.New(cluster.Config{
-		Loop: p.loop, KV: parts.KV, Member: member, Depot: ondisk.ForController(depot), Stored: depot.Stored, Node: node, Crates: crates.store(), HostsAgent: hosted != nil,
+		Loop: p.loop, KV: parts.KV, Member: member, Depot: ondisk.ForController(depot), Stored: depot.Stored, Node: node, Crates: crates.store(), Blobs: parts.Blobs, HostsAgent: hosted != nil,
 		Ground: installed.Charter.Ground().Node, Machines: p.MachineCount, Unseal: p.ring.Unseal, CheckSigned: p.ring.CheckSigned, PatchFormat: patch.Version,
 		Version: program.Version(), OldPackage: p.upgrader.OldPackage, Cores: cores.Count(), Listening: len(p.Machines),
 	})

@@ -13,3 +13,5 @@ The ground still sends no file back, which stays among the known issues. A wiped
 **Tests.** `TestARestoreWaitsForAPersonIfTheNewestDumpIsLost`, `TestAnEpochMarksTheNewestCrateThatHasCome`.
 
 **Later,** "a site with one controller may lose a box's newest file with that controller's disk alone" was listed as a bug of its own. It could not be shown while a second computer is in reach: 1,500 histories of `TestDrawnHistoriesKeepALoneControllersNewestOnASecondComputer` had the newest on two computers after every step. Seeds 21001261 and 77001506 lose it only while the second is away, and after it has come home, which is the issue above. To keep such a file in its folder would not help, since that is on the same disk, and would stop the box from sending.
+
+**Since,** the ground [sends such a file back](../crates-go-back.md), so the restore needs no person.

@@ -33,6 +33,8 @@ type DockConfig struct {
 	Loop loop.Loop
 	// KV may be shared; the dock uses the keys that start with "outbox/". Losing them costs only bytes on the link, and a wait before a restore.
 	KV disk.KV
+	// Blobs may be shared too, as in landing.Open. Without any, no crate is recalled.
+	Blobs disk.Blobs
 	// Net names controllers by place, and Place is this one's. Alone is set if the group has no other.
 	Net    lan.Net
 	Place  int
@@ -82,7 +84,8 @@ type Dock struct {
 	levelIn uint64
 	damaged map[digest.Sum]*damaged
 	// sender is nil unless this controller leads.
-	sender *sender
+	sender   *sender
+	recaller *recaller
 	// receipt is the last for the crates that went by the links.
 	receipt message.CrateReceipt
 	status  []message.BoxStatus
@@ -140,13 +143,14 @@ func NewDock(config DockConfig) *Dock {
 		sessions: map[lan.Peer]*session{}, crates: map[digest.Sum]*held{}, boxes: map[message.Box]*box{}, copying: map[digest.Sum]bool{},
 	}
 	d.review, d.sweep = loop.NewAlarm(d.loop, d.step), loop.NewAlarm(d.loop, d.Review)
+	d.recaller = newRecaller(d)
 	loaded := !config.Store.Exists
 	d.stock = newStock(d.loop, config.Store, func(has []message.Crate, gone []digest.Sum) {
 		d.note(d.self, news{Has: has, Gone: gone})
 		if len(gone) > 0 || !loaded && len(d.stock.depot.Damaged()) > 0 {
 			defer d.setLevel(0) // which tells the others, whose first news must have all that is here
 		}
-		if !loaded || len(has) > 0 {
+		if !loaded || len(has)+len(gone) > 0 {
 			config.Heard()
 		}
 		if !loaded {
@@ -176,6 +180,7 @@ func (d *Dock) Lead(leading bool) {
 	for _, s := range d.sessions {
 		clear(s.grants)
 	}
+	d.recaller.lead()
 	d.Review()
 }
 
@@ -339,6 +344,10 @@ func (d *Dock) receive(notice message.Notice, _ func()) {
 	receipt, err := wire.Decode[message.CrateReceipt](notice.Body)
 	if err != nil || notice.Slot.From != d.config.Ground {
 		d.loop.Log().Warn("dropping a receipt for crates", "from", notice.Slot.From, "error", err)
+		return
+	}
+	if slot, ok := message.ParseRecallKey(notice.Slot.Key); ok {
+		d.recaller.take(slot, receipt.Part)
 		return
 	}
 	if fresh := d.home.add(receipt.Home, d.stock); len(fresh) > 0 {

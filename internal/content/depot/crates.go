@@ -21,6 +21,8 @@ type Crates interface {
 	Give(crate digest.Sum, place int, done func(error))
 	// Salvage makes a new crate of the sound files of a damaged one, if it has any. That is kept until the next Retain.
 	Salvage(crate digest.Sum, done func(Salvaged, error))
+	// Apply is that of Cluster, for a crate that the ground sends back.
+	Apply(patch message.Patch, read PieceReader, done func(error))
 	Build(order Order, done func(Built, error)) Job
 	Piece(patch digest.Sum, index int) (message.Piece, bool)
 	RetainPatches(patches []digest.Sum)

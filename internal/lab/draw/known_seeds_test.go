@@ -14,7 +14,7 @@ func TestKnownBugTheOpenSeedsKeepThePromises(t *testing.T) {
 	t.Parallel()
 	for seed, breach := range map[string]string{
 		"7836":     "has been left running versions []",     // the ground drops a request that was signed before its site heard of its new key
-		"77001506": "keeps its newest crate on 0 computers", // a box's newest crate is on none of its site's computers
+		"77001506": "keeps its newest crate on 0 computers", // a box from which no app is restored does not get its newest crate back
 		"84700054": "has been left running versions []",     // after a declaration, an app that had settled is down for one more round trip, until its intent is sent again
 	} {
 		t.Run(seed, func(t *testing.T) { showsABreach(t, seed, breach) })

@@ -261,7 +261,7 @@ func (r *run) bootController(n *node, p *world.Process, net lan.Net, c spec.Clus
 	}
 	trust := r.openCustody(n, p, c.Site, custody.Config{LAN: member.Net(), Blobs: p.Blobs()})
 	n.controller, err = cluster.New(cluster.Config{
-		Crates: crates, HostsAgent: n.runtime != nil,
+		Crates: crates, Blobs: p.Blobs(), HostsAgent: n.runtime != nil,
 		Loop: p, KV: p.KV(), Member: member, Depot: n.depot, Node: n.custody, Unseal: trust.Unseal, CheckSigned: trust.CheckSigned,
 		Ground: r.scenario.Fleet.Ground.Node, Machines: c.Machines, KeptEntries: r.keptEntries, PatchFormat: patch.Version, Version: version,
 		Cores: r.scenario.Computers.ControllerCores, Listening: spec.MaxMachines,

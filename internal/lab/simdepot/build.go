@@ -29,6 +29,9 @@ type job struct {
 
 // Build implements depot.Ground.
 func (d *Depot) Build(order depot.Order, done func(depot.Built, error)) depot.Job {
+	if d.Shelf.find(order.Target.Short()) != nil {
+		return d.buildCrate(order, done)
+	}
 	if len(order.Repair) > 0 {
 		order.Base = digest.Sum{}
 	}

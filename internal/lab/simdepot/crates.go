@@ -206,33 +206,27 @@ type crateBuild struct{ cancelled bool }
 func (*crateBuild) Hurry()    {}
 func (b *crateBuild) Cancel() { b.cancelled = true }
 
-// Build implements depot.Crates.
-func (c *Crates) Build(order depot.Order, done func(depot.Built, error)) depot.Job {
-	job, named := &crateBuild{}, message.Patch{Size: c.release(order.Target).size, Target: order.Target.Short()}
+// buildCrate is Build for a crate, at either end.
+func (d *Depot) buildCrate(order depot.Order, done func(depot.Built, error)) depot.Job {
+	job, named := &crateBuild{}, message.Patch{Size: d.release(order.Target).size, Target: order.Target.Short()}
 	if !order.Base.IsZero() {
 		named.Size, named.Bases = patchHeader+named.Size/baseGain, []digest.Short{order.Base.Short()}
 	} else if order.Plain {
 		named.Size += patchHeader
 	}
 	named.ID = digest.Of(fmt.Append(nil, named))
-	c.Shelf.patches.Store(named.ID, named)
-	c.process.After(takes(named.Size, buildRate), func() {
-		c.fetchAll([]digest.Sum{order.Target, order.Base}, func(err error) {
+	d.Shelf.patches.Store(named.ID, named)
+	d.process.After(takes(named.Size, buildRate), func() {
+		d.fetchAll([]digest.Sum{order.Target, order.Base}, func(err error) {
 			if err != nil || job.cancelled {
 				done(depot.Built{}, errors.Join(err, errCancelled))
 				return
 			}
-			c.process.After(patchGrace, c.patches.use(named.ID))
-			c.patches.put(named.ID, func(err error) { done(depot.Built{Patch: named}, err) })
+			d.process.After(patchGrace, d.patches.use(named.ID))
+			d.patches.put(named.ID, func(err error) { done(depot.Built{Patch: named}, err) })
 		})
 	})
 	return job
-}
-
-// Piece implements depot.Crates.
-func (c *Crates) Piece(id digest.Sum, index int) (message.Piece, bool) {
-	named, _ := c.Shelf.patches.Load(id)
-	return message.Piece{Data: cratePiece(named.(message.Patch), index)}, c.patches.check(id)
 }
 
 func cratePiece(named message.Patch, index int) []byte {
@@ -241,7 +235,7 @@ func cratePiece(named message.Patch, index int) []byte {
 	return data
 }
 
-// applyCrate is the ground's Apply.
+// applyCrate is Apply for a crate.
 func (d *Depot) applyCrate(target *packed, named message.Patch, read depot.PieceReader, done func(error)) {
 	d.process.After(takes(target.size, applyRate), func() {
 		for index := range message.PieceCount(named.Size) {

@@ -191,6 +191,9 @@ func (d *Depot) HasPatch(id digest.Sum) bool { return d.patches.has(id) }
 
 // Piece implements depot.Ground.
 func (d *Depot) Piece(id digest.Sum, index int) (message.Piece, bool) {
+	if named, isCrates := d.Shelf.patches.Load(id); isCrates {
+		return message.Piece{Data: cratePiece(named.(message.Patch), index)}, d.patches.check(id)
+	}
 	p := d.built(id)
 	if !d.patches.check(id) || index < 0 || index >= message.PieceCount(p.Size) {
 		return message.Piece{}, false

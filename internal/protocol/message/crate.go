@@ -140,6 +140,8 @@ type Waybill struct {
 	Round uint32 `cbor:"2,keyasint,omitempty"`
 	// Carried has the whole ids of those on carried media, since nothing else there is signed.
 	Carried []digest.Sum `cbor:"3,keyasint,omitempty"`
+	// Recall is in the waybill with the key ByRecall, which lists no crates.
+	Recall *Recall `cbor:"1020,keyasint,omitempty"`
 }
 
 // CrateReceipt says what has come of a waybill's crates.
@@ -154,6 +156,8 @@ type CrateReceipt struct {
 	NoRoom bool `cbor:"5,keyasint,omitempty"`
 	// Recorded are in the ledger, but not Home, since the ground's leader lacks their bytes.
 	Recorded []digest.Short `cbor:"471,keyasint,omitempty"`
+	// Part is in a receipt with a RecallKey, unless that slot is empty.
+	Part *CratePart `cbor:"1020,keyasint,omitempty"`
 }
 
 // Arriving is the parts that the ground's leader has of a patch.

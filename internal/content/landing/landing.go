@@ -1,4 +1,5 @@
 // Package landing holds the parts of crates' patches on a ground replica, until their crates are home.
+// A site's leader uses one too, for a crate that the ground sends back.
 //
 // Each replica keeps what it has heard, and none copies from another: the cluster keeps
 // a crate until its receipt, and sends again whatever the leader's receipts do not show.
