@@ -337,17 +337,74 @@ func TestAnUpgradeThatDropsAnInstallsHookLeavesItWhileItWorks(t *testing.T) {
 }
 
 func TestARemovalWaitsForALastBackupThatSaysItIsReady(t *testing.T) {
-	o := operated{newFake(), t}
-	o.deploys(1, configMap("app"), customHook("post-install,pre-delete", "", "one"))
-	first, working := o.objects[theHook].UID(), kube.Object(nil)
-	err := o.runs(step{generation: 2}, func() {
-		if last := o.objects[theHook]; working == nil && last != nil && last.UID() != first {
-			working = last
-			o.gives(last, "v1", "Pod", "dump", kube.Object{"restartPolicy": "Never"})
-			o.set(theHook, []any{map[string]any{"type": "Ready", "status": "True"}}, "status", "conditions")
+	for _, event := range []string{"pre-delete", "post-delete"} {
+		for _, hasPod := range []bool{true, false} {
+			o := operated{newFake(), t}
+			o.deploys(1, configMap("app"), customHook("post-install,"+event, "", "one"))
+			first, working := o.objects[theHook].UID(), kube.Object(nil)
+			err := o.runs(step{generation: 2}, func() {
+				last := o.objects[theHook]
+				if working != nil || last == nil || last.UID() == first {
+					return
+				}
+				working = last
+				if hasPod {
+					o.gives(last, "v1", "Pod", "dump", kube.Object{"restartPolicy": "Never"})
+					o.set(theHook, []any{map[string]any{"type": "Ready", "status": "True"}}, "status", "conditions")
+				} else {
+					o.set(theHook, "InProgress", "status", "phase")
+				}
+			})
+			if err == nil && event == "pre-delete" || working == nil || !o.has(working) {
+				t.Errorf("%s, with a pod (%v): the removal got %v, and its backup was %v", event, hasPod, err, working.Ref())
+			}
 		}
-	})
-	if err == nil || working == nil || !o.has(working) {
-		t.Errorf("the removal got %v, and its backup was %v", err, working.Ref())
+	}
+}
+
+func TestARollbackRunsItsJobsBehindAHookThatServes(t *testing.T) {
+	chart := func(version string) []string {
+		const annotations = "helm.sh/hook-weight: '-5', helm.sh/hook-delete-policy: before-hook-creation"
+		return []string{settings("v: " + version), customHook("pre-install,pre-upgrade,pre-rollback", annotations, version), hook("down", "pre-rollback", "")}
+	}
+	o := operated{newFake(), t}
+	o.deploys(1, chart("one")...)
+	o.deploys(2, chart("two")...)
+	it := o.objects[theHook]
+	o.gives(it, "v1", "Pod", "db-0", kube.Object{"restartPolicy": "Always"})
+	err := o.runs(step{generation: 3, manifests: chart("one")})
+	if got := o.objects[theHook].Text("spec", "v"); err != nil || len(o.ran) != 1 || !o.has(it) || got != "one" {
+		t.Errorf("got %v after %v ran, and the hook has %q", err, o.ran, got)
+	}
+}
+
+func TestARollbackWaitsForItsOwnBackupAfterASlowJob(t *testing.T) {
+	chart := func(version string) []string {
+		return []string{settings("v: " + version), hook("drain", "pre-rollback", "slow: 'yes'"), customHook("pre-rollback", "helm.sh/hook-weight: '2'", version), hook("down", "pre-rollback", "helm.sh/hook-weight: '3'")}
+	}
+	for _, ends := range []bool{true, false} {
+		o := operated{newFake(), t}
+		o.deploys(1, chart("one")...)
+		o.deploys(2, chart("two")...)
+		back := step{name: "back", generation: 3, manifests: chart("one")}.desired()
+		back.Deadline = 90 * time.Second // so its hooks have 30 checks
+		checks, backupChecks, beside := 0, 0, false
+		err := o.pursues(back, func() {
+			checks++
+			for ref := range o.objects {
+				if ref.Type() == kube.Job && strings.HasPrefix(ref.Name, "drain") {
+					o.set(ref, []any{map[string]any{"type": "Complete", "status": map[bool]string{true: "True", false: "False"}[checks > 16]}}, "status", "conditions")
+				}
+			}
+			if o.objects[theHook] != nil {
+				backupChecks++
+				works := !ends || backupChecks < 4
+				beside = beside || works && len(o.ran) == 2
+				o.set(theHook, map[bool]string{true: "InProgress", false: "Completed"}[works], "status", "phase")
+			}
+		})
+		if err != nil || len(o.ran) != 2 || beside == ends {
+			t.Errorf("with a backup that ends (%v), got %v after %v ran; the last ran beside it: %v", ends, err, o.ran, beside)
+		}
 	}
 }

@@ -45,8 +45,8 @@ func (p *planner) discard(live kube.Object, why string) error {
 	return errLeaving
 }
 
-// isData reports whether only a purge may delete an object. A custom pre-delete hook may stand for the last backup.
+// isData reports whether only a purge may delete an object. A custom hook of a removal may stand for the last backup.
 func isData(live kube.Object) bool {
-	isLastBackup := isCustom(live.Ref()) && hasEvent(live, preDelete) && isOneOff(live) && !live.DeletedWhen("hook-succeeded")
+	isLastBackup := isCustom(live.Ref()) && runsAround(live, "delete") && isOneOff(live) && !live.DeletedWhen("hook-succeeded")
 	return kube.IsData(live) || isLastBackup
 }

@@ -25,6 +25,12 @@ func runsAround(hook kube.Object, event string) bool {
 	return hasEvent(hook, "pre-"+event) || hasEvent(hook, "post-"+event)
 }
 
+// isRemovals reports whether a removal has made a hook's object.
+func isRemovals(live kube.Object) bool {
+	run := live.Annotation(runAnnotation)
+	return strings.HasSuffix(run, preDelete) || strings.HasSuffix(run, postDelete)
+}
+
 func (v *inventory) willRun(hook kube.Object) bool { return runsAround(hook, v.Change.Event) }
 
 func deleteHooks(hooks []kube.Object) []kube.Object {
@@ -78,7 +84,7 @@ func (p *planner) runHooks(event string) error {
 	}
 	if !change.isDone(event) && change.Failure == "" {
 		var err error
-		p.waited(customHooks) // so that it does not begin again after each Job
+		timeCustomHooks(p)
 		for i := 0; i < len(hooks) && err == nil; i++ {
 			err = p.runHook(hooks[i], event)
 		}
@@ -120,7 +126,7 @@ func (p *planner) runHook(hook kube.Object, event string) error {
 		p.note("left out %s, since the app's data is from an earlier install", name)
 		p.inv.finish(name)
 		return nil
-	case live.Annotation(runAnnotation) != run && isCustom(live.Ref()) && hasOutwaited(p, p.awaitHook(live)):
+	case live.Annotation(runAnnotation) != run && isCustom(live.Ref()) && hasOutwaited(p, live, p.awaitHook(live)):
 		p.note("left out %s, since the earlier one is still at work", name)
 		p.inv.finish(name)
 		return nil
@@ -237,10 +243,11 @@ func (p *planner) awaitHooks(except ...kube.Ref) error {
 				err = p.discard(live, "a hook that is given up")
 			}
 		case isCustom(ref) && !p.want.isOrdinaryToo(ref.Object()):
-			if live, _ := p.own(ref); !isUnawaited(live) && !isStanding(live, p.inv) { // what serves it may be down, and a hook may be needed to mend that
+			live, _ := p.own(ref) // what serves it may be down, and a hook may be needed to mend that
+			if !isUnawaited(live) && !isStanding(live, p.inv) {
 				err = p.awaitHook(live)
 			}
-			if hasOutwaited(p, err) {
+			if hasOutwaited(p, live, err) {
 				err = nil
 			}
 		}

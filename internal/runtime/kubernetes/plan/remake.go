@@ -3,7 +3,6 @@ package plan
 import (
 	"errors"
 	"slices"
-	"strings"
 
 	"lodestar/internal/runtime/kube"
 )
@@ -26,7 +25,7 @@ func markDisposable(manifest, live kube.Object) {
 // isOneOff reports whether a custom hook surely stands for one piece of work. One that an install makes may be a part of the app,
 // unless a removal made it and its status tells of work.
 func isOneOff(hook kube.Object) bool {
-	isLastWork := strings.HasSuffix(hook.Annotation(runAnnotation), preDelete) && !hook.Kept() && kube.ProgressOf(hook) != kube.Unreported
+	isLastWork := isRemovals(hook) && !hook.Kept() && kube.ProgressOf(hook) != kube.Unreported
 	return isLastWork || !runsAround(hook, install) || hook.DeletedWhen("hook-succeeded") || kube.HoldsData(hook.Ref())
 }
 
@@ -46,11 +45,17 @@ func (r release) isMadeAnew(hook, live kube.Object, v *inventory) bool {
 	return !isGivenBack && (hook.DeletedBeforeCreation() || hook.DeletedWhen("hook-succeeded"))
 }
 
-// remakes is isMadeAnew, but for what vetRemaking would refuse in a chart that nobody can edit:
-// that of a way back or a hotfix. Such an object is updated in place, and the later hooks run.
+// remakes is isMadeAnew, but for what vetRemaking would refuse, or clearForHook wait for without end, in a chart that
+// nobody can edit: that of a way back or a hotfix. Such an object is updated in place, and the later hooks run.
 func remakes(p *planner, hook, live kube.Object) bool {
-	isEditable := p.inv.Change.isNew() && !p.inv.Change.Back && !p.Hotfix
-	return p.want.isMadeAnew(hook, live, p.inv) && (isEditable || p.isRemoval() || vetRemaking(p, hook, live) == nil)
+	if !p.want.isMadeAnew(hook, live, p.inv) {
+		return false
+	}
+	if isEditable := p.inv.Change.isNew() && !p.inv.Change.Back && !p.Hotfix; isEditable || p.isRemoval() {
+		return true
+	}
+	work, _ := p.workOf(live) // clearForHook meets the error again
+	return vetRemaking(p, hook, live) == nil && !work.serves
 }
 
 // vetRemaking refuses to delete an object for its successor, if nobody may have expected that.

@@ -21,7 +21,7 @@ type customWork struct {
 
 // workOf goes by the workloads under a hook and, unless it may be a database, by its status.
 func (r *reader) workOf(hook kube.Object) (work customWork, _ error) {
-	saysReady := hook.Is("Ready") && !strings.HasSuffix(hook.Annotation(runAnnotation), preDelete) // a removal's is no server
+	saysReady := hook.Is("Ready") && !isRemovals(hook) // a removal's is no server
 	workloads, err := r.workloadsUnder(hook)
 	for _, workload := range workloads {
 		if !kube.IsOver(workload) {
@@ -85,10 +85,26 @@ func isStanding(live kube.Object, v *inventory) bool {
 // customHooks names the wait of one event's hooks for those at work.
 const customHooks = "custom hooks"
 
-// hasOutwaited reports whether a rollback has waited long enough for custom hooks, given what awaitHook said of one.
-// Its hooks are dropped when its patience ends, so they start beside a slow backup while there is time.
-func hasOutwaited(p *planner, wait error) bool {
-	return wait != nil && p.inv.Change.Event == rollback && p.waited(customHooks) >= p.patience()/2
+// timeCustomHooks keeps a rollback's waits going in every plan of an event, so that none begins again after each Job.
+func timeCustomHooks(p *planner) {
+	if p.inv.Change.Event != rollback {
+		return
+	}
+	p.waited(customHooks)
+	for _, ref := range p.inv.Objects {
+		if !isCustom(ref) || p.want.isOrdinaryToo(ref.Object()) {
+			continue
+		}
+		if live, _ := p.own(ref); live != nil { // one that cannot be read is not awaited
+			p.waited(customHooks, live.UID())
+		}
+	}
+}
+
+// hasOutwaited reports whether a rollback has waited long enough for a custom hook, given what awaitHook said of it.
+// Its hooks are dropped when its patience ends, so they start beside a slow backup once that has had half of the time that was left.
+func hasOutwaited(p *planner, live kube.Object, wait error) bool {
+	return wait != nil && p.inv.Change.Event == rollback && p.waited(customHooks, live.UID()) >= p.patience()-p.waited(customHooks)
 }
 
 // noticeWait is how long an operator has to begin on a rollout's hook, before the next may start beside it.
