@@ -13,7 +13,7 @@
 
 It asks as soon as it lacks the crate, and not only once a replica waits. It asks only for boxes from which an app is restored, since any other would spend the link on a file that nothing reads. Seed 77001506 therefore stays open.
 
-**Measured,** on real processes over loopback, one run each: dumps of 8 bytes and of 84 MB were restored with no person. FAULTS
+**Measured,** on real processes over loopback, one run each: dumps of 8 bytes and of 84 MB were restored with no person. So was the larger through a relay on 4.0, and one of 252 MB while the relay lost its disk, and the ground's leader and then the site lost power.
 
 **Cost.** 8 MB in each round trip, so a dump of gigabytes over a link with one contact a day is still better carried. The crate goes whole, with no base. Its parts are notices: they are not booked, take every useful route, and use up to 8 MB of a relay's memory and disk for each such site. The ground offers 256 MB to all sites together. `data-in-doubt` is raised while the replica waits.
 
