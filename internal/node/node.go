@@ -62,6 +62,8 @@ type process struct {
 	onCharter []func(message.Charter)
 	// onCopy, if set, hears on the loop of a second computer with a member's identity.
 	onCopy func(peer lan.Peer, host string)
+	// source is that of the outermost process.
+	source sourceAddress
 	// added is the standby that was taken from the charter, or zero. It is nil unless node.yaml lists only this controller.
 	added *spec.Address
 	// voters is nil outside a cluster.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -26,6 +27,24 @@ func ownAddresses() (addresses []string) {
 	}
 	slices.Sort(addresses)
 	return addresses
+}
+
+// sourceAddress is the one from which a node last reached another computer of its site.
+type sourceAddress struct{ last atomic.Pointer[string] }
+
+type dialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
+
+func (s *sourceAddress) noting(dial dialFunc) dialFunc {
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := dial(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		if local, ok := conn.LocalAddr().(*net.TCPAddr); ok && !local.IP.IsLoopback() && local.Zone == "" { // no other computer could use those
+			s.last.Store(new(local.IP.String()))
+		}
+		return conn, nil
+	}
 }
 
 // addressLook paces the looks for the kernel's news of addresses. Unlike a listing, one allocates nothing.

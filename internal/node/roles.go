@@ -341,7 +341,7 @@ func (p *process) runAgent(ctx context.Context, seams agentSeams) error {
 	return p.serveContent(p.withKnown(a, routes))
 }
 
-// reachedAt is the name by which other machines reach an agent's apps.
+// reachedAt is the host at which other machines reach an agent's apps. Its own name comes last, since they may not resolve that, or share it.
 func (p *process) reachedAt() string {
 	if p.Index < len(p.Machines) {
 		return p.Machines[p.Index].Host
@@ -350,6 +350,9 @@ func (p *process) reachedAt() string {
 		if host := p.Replicas[p.Index].Host; host != "" && !net.ParseIP(host).IsUnspecified() {
 			return host
 		}
+	}
+	if source := p.outermost().source.last.Load(); source != nil {
+		return *source
 	}
 	name, _ := os.Hostname() // it fails on no running system
 	return name

@@ -39,7 +39,7 @@ func (p *process) openKV(charter message.Charter) (disk.KV, error) {
 
 // joinSite keeps sessions with the site's other members.
 func (p *process) joinSite(ctx context.Context) (_ lan.Net, err error) {
-	settings := tlsnet.Config{Self: p.Peer(), Dial: p.host.Dial, TLS: p.tls, Identify: p.members.identify, ServerName: p.members.ServerName}
+	settings := tlsnet.Config{Self: p.Peer(), Dial: p.outermost().source.noting(p.host.Dial), TLS: p.tls, Identify: p.members.identify, ServerName: p.members.ServerName}
 	settings.OnCopy = func(peer lan.Peer, host string) {
 		if p.onCopy != nil {
 			p.onCopy(peer, host)

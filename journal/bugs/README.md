@@ -581,6 +581,7 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [An agent's restart gave a hook its whole timeout again](timeout-begins-again.md)
 
 ## Machines, processes and containers
+- [An app's address led to another app, or nowhere, on a machine with no address in the fleet file](address-leads-to-another-app.md)
 - [Who owned a container's files depended on one file, the machine's past, or another site](one-file-of-nobodys-takes-roots.md)
 - [`convert` made secrets of plain settings, and wrote a short password in the clear](convert-misjudges-secrets.md)
 - [All of nobody's files were copied at each start](nobodys-files-are-copied-at-each-start.md)
