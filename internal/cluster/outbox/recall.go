@@ -32,7 +32,7 @@ type recaller struct {
 	asked, applying bool
 	// ended is set once what was wanted is not. Until a new process knows either way, it keeps the parts on its disk.
 	ended bool
-	round           uint32
+	round uint32
 	// due is when an answer is overdue. It is 0 after any progress.
 	due       time.Duration
 	doublings int
