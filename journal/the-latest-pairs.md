@@ -53,7 +53,7 @@ Each is the pairs of one cluster that missed one contact. The pieces on each lin
 
 Twice the contact time bought no wait, so the guess was wrong. `rush`'s urgent p99 moved by one gap with the same urgent mean. What is lost there is custody, and a longer contact does not bring it back.
 
-**No automatic hotfix while an earlier urgent deploy waits.** This was thought through, and not built. It would have saved the three deploys of 83016. But a cluster that has not been heard may be running the very release that is being undone, and would keep it for hours. Holding a hotfix at the cluster until the earlier bytes have come would add a rule about which release runs. It is a known issue.
+**No automatic hotfix while an earlier urgent deploy waits.** This was thought through, and not built. It would have saved the three deploys of 83016. But a cluster that has not been heard may be running the very release that is being undone, and would keep it for hours. Holding a hotfix at the cluster until the earlier bytes have come would add a rule about which release runs. That rule [was added later](bugs/hotfix-passes-an-urgent-deploy.md).
 
 ## What stands in the way
 No cause in the scheduler was found that was both general and certain, so none was changed. The next things to try are room for spare copies at a relay that holds a silent cluster's pieces, and less interleaving for pieces whose next hop is about to close.

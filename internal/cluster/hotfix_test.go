@@ -1,10 +1,14 @@
 package cluster
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"lodestar/api"
 	"lodestar/internal/content/digest"
+	"lodestar/internal/ground/ledger"
+	lt "lodestar/internal/ground/ledger/ledgertest"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 )
@@ -103,5 +107,57 @@ func TestARollbacksHotfixTakesTheNewestGoodReleaseThatIsNotUndone(t *testing.T) 
 		}
 		s.expect(5, message.Running)
 		equal(t, "the release", s.status().Release, releaseOf(want).Short())
+	}
+}
+
+func TestAHotfixLetsASmallUrgentDeployBeginFirst(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		urgent           int64
+		rollback, paused bool
+		want             string
+	}{
+		"a small one":         {urgent: 10, want: "fix"},
+		"most of the bytes":   {urgent: 200, want: "old"},
+		"one that is paused":  {urgent: 10, paused: true, want: "old"},
+		"a rollback's hotfix": {urgent: 10, rollback: true, want: "fix"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newServed(t)
+			save := func(release string, size int64, edit func(*api.Submission)) {
+				in, deploy := intent(0, release), lt.Deploy(0, "a")
+				deploy.App, deploy.Release, deploy.Spec = web, in.Release, in.Spec
+				edit(&deploy)
+				s.do(ledger.Command{Submit: &ledger.Submit{Submission: deploy, Measure: ledger.Measure{Size: size}}})
+			}
+			plain := func(*api.Submission) {}
+			save("old", 10, plain)
+			s.contact()
+			save("fix", c.urgent, func(d *api.Submission) { d.Priority = new(message.Urgent) })
+			if c.rollback {
+				save("next", 100, plain)
+				save("bad", 10, plain)
+				s.do(ledger.Command{Submit: &ledger.Submit{Submission: api.Submission{Action: api.Rollback, App: web, Targets: lt.On("a"), Hotfix: &api.Hotfix{}}}})
+			} else {
+				save("next", 100, func(d *api.Submission) { d.Hotfix = &api.Hotfix{} })
+			}
+			if c.paused {
+				pause, _ := s.ground.Pin(lt.Admin, api.Steering{Verb: api.Pause, App: web, Generation: 2, Targets: lt.On("a")})
+				s.do(pause)
+			}
+			pair := s.ground.Pair("a", web)
+			for _, step := range slices.Backward(pair.Unsent()) {
+				s.send(s.ground.IntentToSend(pair, *step))
+				s.Run(time.Minute)
+			}
+			if pair.Steps[1].Among(pair.Shipped()) && !c.paused {
+				s.build(releaseOf("fix"))
+			}
+			s.expect(pair.Newest().Generation-1, message.Running)
+			equal(t, "the release under the hotfix", s.status().Release, releaseOf(c.want).Short())
+			s.contact()
+			s.expectRunning("next next next")
+		})
 	}
 }

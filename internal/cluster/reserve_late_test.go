@@ -98,21 +98,60 @@ func TestAMemberThatGaveItsRoomAwaySaysThatItStaysAndRevertsOnceThatIsFree(t *te
 	equal(t, "the database once the room is free", s.holds("db"), "0:a")
 }
 
-func TestAGroupKeepsNoRoomFromAnUpgradeOrAnotherGroup(t *testing.T) {
+func TestAnUpgradeOrAnotherGroupWaitsForTheRoomOfAGroupThatMayRevert(t *testing.T) {
 	t.Parallel()
-	for _, grouped := range []bool{false, true} {
-		s, db, user := shrunkenGroup(t)
-		first, rival, partner := reserving("rival", 1, spec.Resources{}), reserving("rival", 2, oneGPU), reserving("partner", 1, spec.Resources{})
-		if first.Spec.Stateful, rival.Spec.Stateful = true, true; grouped {
-			rival.Ties.Group, partner.Ties.Group = spec.Needs{"partner": 1}, spec.Needs{"rival": 2}
-			first = partner
+	for _, kind := range []string{"plain", "stateful", "grouped"} {
+		for _, end := range []string{"passes", "fails in its rollout"} {
+			t.Run(kind+" "+end, func(t *testing.T) {
+				s, db, user := shrunkenGroup(t)
+				first, rival, partner := reserving("rival", 1, spec.Resources{}), reserving("rival", 2, oneGPU), reserving("partner", 1, spec.Resources{})
+				first.Spec.Stateful, rival.Spec.Stateful = kind == "stateful", kind == "stateful"
+				if kind == "grouped" {
+					rival.Ties.Group, partner.Ties.Group = spec.Needs{"partner": 1}, spec.Needs{"rival": 2}
+					s.deploy(partner)
+				}
+				s.deploy(first)
+				user.Spec.Rollout.Probation = spec.Duration(10 * time.Hour)
+				if end != "passes" {
+					user.Spec.Env, user.Spec.Rollout.Deadline = map[string]string{"APP": "sick"}, spec.Duration(10*time.Hour)
+				}
+				for _, in := range []message.Intent{db, user, rival} {
+					s.deploy(in)
+					s.Run(10 * time.Minute)
+				}
+				equal(t, "the rival meanwhile", s.holds("rival"), "0:")
+equal(t, "its state", s.statusOf("rival").State, message.RollingOut)
+				contains(t, s.statusOf("rival").Note, "room")
+				s.Run(12 * time.Hour)
+				equal(t, "that the database has gone back", s.holds("db") == "0:a", end != "passes")
+				equal(t, "that the rival has the device", s.holds("rival") == "0:a", end == "passes")
+			})
 		}
-		s.deploy(first)
-		user.Spec.Rollout.Probation = spec.Duration(10 * time.Hour)
-		s.deploy(db)
-		s.install(user)
-		s.deploy(rival)
-		equal(t, "the rival", s.holds("rival"), "0:a")
+	}
+}
+
+func TestTwoGroupsThatTradeRoomDoNotWaitForEachOther(t *testing.T) {
+	t.Parallel()
+	s := siteOffering(t, spec.Offer{GPU: []string{"a", "b"}})
+	var second []message.Intent
+	for _, pair := range [][2]string{{"db", "api"}, {"cache", "queue"}} {
+		giver, taker := pair[0], pair[1]
+		s.deploy(reserving(giver, 1, oneGPU))
+		s.deploy(reserving(taker, 1, spec.Resources{}))
+		gives, takes := reserving(giver, 2, spec.Resources{}), reserving(taker, 2, oneGPU)
+		gives.Ties.Group, takes.Ties = spec.Needs{taker: 2}, message.Ties{Group: spec.Needs{giver: 2}, Awaits: spec.Needs{giver: 2}}
+		gives.Spec.Rollout.Probation = spec.Duration(time.Hour)
+		second = append(second, gives, takes)
+	}
+	for _, in := range second {
+		s.send(in)
+	}
+	for _, in := range second {
+		s.build(in.Release)
+	}
+	s.Run(3 * time.Hour)
+	for _, in := range second {
+		equal(t, "the state of "+in.App, s.statusOf(in.App).State, message.Running)
 	}
 }
 

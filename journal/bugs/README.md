@@ -3,6 +3,7 @@
 One file for each: how it showed, its cause, its fix, its cost and its test. Those that are still open are in [the known issues](../../README.md#known-issues). Commit 7496711 is release 1.0.
 
 ## The ground's ledger: rollbacks, cancellations and waves
+- [A hotfix passed an earlier urgent deploy, so the old code ran on](hotfix-passes-an-urgent-deploy.md)
 - [`queue cancel` ran a finished job again](cancel-runs-an-old-job.md)
 - [A cancellation began in a freeze, on an earlier deploy's leave](cancellation-borrows-a-spent-leave.md)
 - [A wave never opened, a group was left behind, and `apply` ended at 10,000 sites](bounds-drop-a-wave-and-a-group.md)
@@ -459,6 +460,7 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A reverted app stays down on a site that is reinstalled from 3.0](a-reverted-app-stays-down-on-a-reinstalled-site.md)
 
 ## Placement, drains and retirements
+- [Another app's upgrade took the room that a group needed to revert](upgrade-takes-a-groups-room.md)
 - [Going back waited for a long proof, or for a machine that kept rebooting](going-back-is-held-up.md)
 - [A deploy, a surge, a drain or a revert stopped the instances that served](last-good-instance-is-stopped.md)
 - [After a loss of disks, the only instance was stopped before its replacement had arrived](last-instance-stops-below-a-floor.md)

@@ -6,6 +6,6 @@
 
 **Fix.** It is not kept from an upgrade, or from another group's rollout, and not at all once any member's failure is 15 minutes old.
 
-**Cost.** Those can take the room, as before that fix. The known issues say so.
+**Cost.** Those could take the room, until [a later fix](upgrade-takes-a-groups-room.md).
 
-**Test.** `TestAGroupKeepsNoRoomFromAnUpgradeOrAnotherGroup` and `TestAFailedGroupKeepsNoRoomForAMemberThatNeverBegins`.
+**Test.** `TestTwoGroupsThatTradeRoomDoNotWaitForEachOther` and `TestAFailedGroupKeepsNoRoomForAMemberThatNeverBegins`.

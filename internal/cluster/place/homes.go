@@ -170,7 +170,7 @@ func (v *View) borrowedHome(version *order.Version) (home int, found bool) {
 // a borrowedHome would prepare data that is then set aside.
 func (v *View) Unhoused() string {
 	r := v.Record
-	if why := v.misfitHome(r.Version); why != "" || !r.Version.Spec.Stateful {
+	if why := lastingMisfit(*v, r.Version); why != "" || !r.Version.Spec.Stateful {
 		return why
 	}
 	hasRun := r.Hook != nil || r.Version.Spec.Job && r.Phase != app.Hooking

@@ -8,6 +8,7 @@ import (
 	"lodestar/internal/cluster/app"
 	"lodestar/internal/cluster/order"
 	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
 )
 
 // following is how long after a member's failure has settled the rest of its group is taken to stay as it is.
@@ -23,12 +24,62 @@ func (v *View) keptFor(other *App) *order.Version {
 	if fallback := r.Fallback(); fallback != nil || len(r.Ties.Group) == 0 {
 		return fallback
 	}
-	// An upgrade could fail for want of that room, and a group that waited for this app, or for its group, would never free it.
-	cannotWait := v.Record.Phase.InProgress() && (v.Record.Good != nil || len(v.Record.Ties.Group) > 0)
-	if cannotWait || r.Ties.Group[v.Name] != 0 || !v.groupMayRevert(other) || v.isAwaited() {
+	if v.ignoresGroups || r.Ties.Group[v.Name] != 0 || !v.groupMayRevert(other) || v.isAwaited() || !canWaitFor(v, other) {
 		return nil
 	}
 	return r.GroupFallback()
+}
+
+// canWaitFor reports whether the app can wait until another's group frees some room. Going back is urgent. And
+// the group would never pass if it needed this app while that is down, or wanted room that its rollout is to free.
+func canWaitFor(v *View, other *App) bool {
+	r := v.Record
+	if !r.Phase.InProgress() || r.Good == nil && len(r.Ties.Group) == 0 {
+		return true
+	}
+	if !r.Phase.Undecided() || r.Rollback {
+		return false
+	}
+	isDown, freesRoom := !slices.ContainsFunc(v.Present(), (*Slot).Up), len(r.Ties.Group) > 0 || takesRoom(r.Good.Spec)
+	group := other.Record.Ties.Group.AtLeast(spec.Needs{other.Name: other.Record.Generation})
+	return !slices.ContainsFunc(slices.Sorted(maps.Keys(group)), func(name string) bool {
+		member := v.Apps[name]
+		return member == nil || isDown && v.neededBy(name, map[string]bool{}) || freesRoom && mayWantRoom(member.Record, group[name])
+	})
+}
+
+func takesRoom(app spec.App) bool { return !app.Resources.IsZero() || app.Port != 0 }
+
+// mayWantRoom reports whether a group's member has yet to run, and may ask for more than the release before it has.
+func mayWantRoom(r *app.Record, member uint64) bool {
+	grows := func(next spec.App) bool {
+		if r.Good == nil || r.Good.Spec.Replicas != next.Replicas || r.Good.Spec.Port != next.Port || !maps.Equal(r.Good.Spec.Machines, next.Machines) {
+			return takesRoom(next)
+		}
+		for resource, amount := range next.Resources.All() {
+			if amount > demand(r.Good, resource) {
+				return true
+			}
+		}
+		return false
+	}
+	waits := r.Generation < member && slices.ContainsFunc(r.Waiting, func(w message.Intent) bool { return grows(w.Spec) })
+	return waits || r.Phase.Undecided() && grows(r.Version.Spec)
+}
+
+// lastingMisfit is misfitHome, but for the room that a group keeps only until it has passed.
+func lastingMisfit(v View, version *order.Version) string {
+	v.ignoresGroups = true
+	return v.misfitHome(version)
+}
+
+// awaitsGroupsRoom says so if a stateful rollout must wait for that room, since its replicas cannot move.
+func (d *draft) awaitsGroupsRoom() string {
+	r := d.Record
+	if !r.Phase.Undecided() || d.misfitHome(r.Version) == "" || lastingMisfit(*d.View, r.Version) != "" {
+		return ""
+	}
+	return "it waits for room that another change keeps for its revert, until that has passed"
 }
 
 func (v *View) keptPort(other *App) int {

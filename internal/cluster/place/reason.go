@@ -56,7 +56,7 @@ func (d *draft) blocker() string {
 	case d.suspected():
 		return note("machines %v went silent while they tried this release, so no other gets it; bring one back, retire them, or roll back", d.lostInService())
 	case d.crowdedOut, seatless && !stateful && len(d.Best(target, 1, nil)) == 0:
-		return cmp.Or(d.awaitedRoom(target), "no machine in reach has the spec's labels and port free, and its runtime, and is not drained")
+		return cmp.Or(d.awaitsGroupsRoom(), d.awaitedRoom(target), "no machine in reach has the spec's labels and port free, and its runtime, and is not drained")
 	case seatless && stateful && len(d.Best(target, 1, r.Homes)) == 0:
 		return cmp.Or(stuck(d.slots), d.lackedHome(target), d.homeAway(target))
 	case seatless && !r.Phase.InProgress() && d.misfitHome(target) != "": // a job stays with its data, though another machine is free

@@ -34,7 +34,7 @@ func reservation(s *Slot, fallback *order.Version, resource spec.Resource) int64
 func (v *View) keepsRoom(a *App, s *Slot) bool {
 	r, fallback := a.Record, v.keptFor(a)
 	mayRevert := r.Phase == app.Reverting || (r.Phase.Undecided() || r.Phase == app.Running) && r.Version.Spec.Rollout.OnFailure != spec.Hold
-	if !mayRevert || fallback == nil || fallback.Spec.Resources.IsZero() && fallback.Spec.Port == 0 {
+	if !mayRevert || fallback == nil || !takesRoom(fallback.Spec) {
 		return false
 	}
 	suits := func(s *Slot) bool {

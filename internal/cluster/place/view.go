@@ -29,6 +29,9 @@ type View struct {
 	DataObstacle string
 	// Untimely, if it is set, says why the calendar keeps the generation from its first act.
 	Untimely string
+
+	// ignoresGroups leaves out the room that is kept only for a group's revert.
+	ignoresGroups bool
 }
 
 // Site is the part of a View that all apps share.

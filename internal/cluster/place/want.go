@@ -93,7 +93,7 @@ func Want(v View) Plan {
 	d.Places = make([]Place, 0, len(d.slots))
 	if v.Record.SeeksMachines() {
 		d.seats, d.short = v.chooseSeats(d.target, d.slots)
-		if d.costsReplica() {
+		if d.costsReplica() || d.awaitsGroupsRoom() != "" {
 			d.seats, d.crowdedOut = nil, true
 		}
 	}

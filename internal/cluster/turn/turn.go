@@ -92,12 +92,31 @@ func (v *View) Obstacle(intent message.Intent) (reason message.Reason, waits boo
 		return message.ForNeed, true
 	case tied:
 		return tie, true
+	case v.awaitsUrgent(intent.Hotfix.Awaited()):
+		return message.ForRollout, true
 	case r.Hook != nil, value.Run.Runs.State == message.RunOpen, v.HookOpen:
 		return message.ForHook, true
 	case r.Phase.InProgress() && !r.Behind() && !v.yields(intent), r.JudgedByUsers() && v.Others.StillJudging(intent):
 		return message.ForRollout, true
 	}
 	return v.untimelyInGroup(intent)
+}
+
+// awaitsUrgent reports whether the deploy that a hotfix awaits has yet to begin, and lacks at most its intent and its release.
+func (v *View) awaitsUrgent(generation uint64) bool {
+	r := v.Record
+	if generation <= max(r.Generation, r.Floor.Generation) {
+		return false
+	}
+	at, filed := slices.BinarySearchFunc(r.Waiting, generation, app.ByGeneration)
+	if !filed {
+		return len(r.Waiting) < message.MostWaiting // or it has been dropped
+	}
+	arrived := *v
+	arrived.Has = func(digest.Sum) bool { return true }
+	_, waits := arrived.Obstacle(r.Waiting[at])
+	v.Clock = arrived.Clock
+	return !waits
 }
 
 // yields reports whether an unfinished generation gives way to a newer one.

@@ -236,13 +236,19 @@ func (p *Pair) Misfits(step Step) bool {
 // hotfixStep drafts the first generation on one cluster.
 func (l *Ledger) hotfixStep(pair *Pair, submit Submit, generation Generation) Step {
 	submission, base := submit.Submission, submit.hotfix[pair.Cluster]
+	second := Step{Generation: generation.Number + 1, Release: submission.ReleaseFor(pair.Cluster)}
 	if submission.Action == api.Deploy { // held first, so that it is measured against the release before it, and is the next one's base
-		second := submission.ReleaseFor(pair.Cluster)
-		pair.hold(second, submit.measureOf(second))
+		pair.hold(second.Release, submit.measureOf(second.Release))
+	} else if submission.To == 0 && !submission.LastGood {
+		second = l.rollbackWay(pair, generation.Saved, submission.Abandon).target
 	}
 	fix := submission.Hotfix.ReleaseFor(pair.Cluster)
 	if fix.IsZero() {
-		return Step{LastGood: true, Hotfix: &message.Hotfix{Undone: l.undone(pair, submission.Action == api.Rollback, generation.Saved)}}
+		hotfix := &message.Hotfix{Undone: l.undone(pair, submission.Action == api.Rollback, generation.Saved)}
+		if !submission.BreakFreeze { // that deploy may be waiting for the freeze
+			hotfix.Awaits = AwaitedByHotfix(pair, second)
+		}
+		return Step{LastGood: true, Hotfix: hotfix}
 	}
 	measure := submit.measureOf(fix)
 	pair.holdBeside(fix, measure)

@@ -178,7 +178,7 @@ func (v View) noticeArrival(site *ledger.Site, saved int64) (time.Time, bool) {
 
 // arrival is when a step's intent and bytes should be on its cluster, by link or by hand.
 func (v View) arrival(pair *ledger.Pair, step ledger.Step, forecast planner.Forecast) (time.Time, bool) {
-	if step.Release.IsZero() && step.After == 0 {
+	if step.Release.IsZero() && step.After == 0 && step.Hotfix.Awaited() == 0 {
 		forecast = planner.Forecast{} // it waits for no earlier step's bytes
 	}
 	arrives, known := v.intentArrival(pair, step)

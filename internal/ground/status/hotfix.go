@@ -44,7 +44,12 @@ func (v View) guessFixes(pairs []*ledger.Pair, generation ledger.Generation) map
 		if at < 0 {
 			continue
 		}
-		if holding, held := pair.Holding(pair.Steps[at].Release); held && !holding.Present() {
+		release := pair.Steps[at].Release
+		if awaited := pair.Steps[at].Hotfix.Awaited(); awaited != 0 {
+			deploy, _ := v.Ledger.Step(pair.Cluster, pair.App, awaited)
+			release = deploy.Release
+		}
+		if holding, held := pair.Holding(release); held && !holding.Present() {
 			guesses = append(guesses, custody.Guess{App: apart(pair.App), Cluster: v.Ledger.Fleet().Node(pair.Cluster), Priority: message.Urgent, Bytes: v.patchSize(pair, holding)})
 		}
 	}
@@ -60,7 +65,7 @@ func (v View) hotfixETA(pair *ledger.Pair, step ledger.Step, app spec.App, plann
 	if step.Priority != message.Urgent || step.Origin == 0 || step.After != 0 || forecast.Bytes == 0 {
 		return nil
 	}
-	possible := pair.App != spec.SelfApp && app.TakesHotfix()
+	possible := pair.App != spec.SelfApp && app.TakesHotfix() && ledger.AwaitedByHotfix(pair, step) == 0
 	used, repeats := false, step.Action == api.Rollback
 	for _, other := range pair.Steps {
 		used = used || other.Hotfix != nil && other.Generation+1 >= step.Generation

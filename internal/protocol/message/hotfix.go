@@ -13,6 +13,16 @@ type Hotfix struct {
 	Undone []uint64 `cbor:"1,keyasint,omitempty"`
 	// Replaces lists the releases that the intent's own may replace: the one that it was built on, and then older ones.
 	Replaces []digest.Short `cbor:"2,keyasint,omitempty"`
+	// Awaits is an earlier urgent deploy that is on its way, or 0. The hotfix would keep its code out until the second generation, so it lets that begin first.
+	Awaits uint64 `cbor:"1500,keyasint,omitempty"`
+}
+
+// Awaited is Awaits, or 0 for no hotfix.
+func (h *Hotfix) Awaited() uint64 {
+	if h == nil {
+		return 0
+	}
+	return h.Awaits
 }
 
 // IsFollowedBy reports whether the intent is a hotfix, and another is its second generation.
