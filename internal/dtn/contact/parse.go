@@ -89,6 +89,7 @@ func parse(sites map[string]Node, name string, data []byte, epoch *origin) (*Pla
 	var contacts []located
 	var metered []Link
 	var mistake *ParseError
+	hasCells := true
 	switch t, isTable, err := findTable(text); {
 	case bytes.HasPrefix(bytes.TrimSpace(text), []byte("{")):
 		contacts, metered, mistake = readHDTN(text, epoch)
@@ -100,11 +101,12 @@ func parse(sites map[string]Node, name string, data []byte, epoch *origin) (*Pla
 		mistake = &ParseError{Cause: fmt.Errorf("no header names the columns; begin with %s", strings.Join(columnNames[:meteredColumn], ","))}
 	default:
 		contacts, metered, mistake = readION(text, epoch)
+		hasCells = false
 	}
 	if mistake != nil {
 		return nil, mistake
 	}
-	marks := marksIn(text)
+	marks := marksIn(text, hasCells)
 	adds := hasAddsMark(marks)
 	if len(contacts) == 0 && !adds {
 		return nil, &ParseError{Cause: ErrNoContacts}

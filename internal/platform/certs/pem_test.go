@@ -22,7 +22,7 @@ func TestAPEMFileIsReadHoweverItWasSaved(t *testing.T) {
 	}
 	for name, saved := range map[string]string{
 		"as written": text, "with a byte order mark": "\ufeff" + windows, "little-endian": utf16(unicode.LittleEndian), "big-endian": utf16(unicode.BigEndian),
-		"indented": behind("\t\u00a0 "), "quoted twice": behind("> > "), "glued": "Here it is: \ufeff" + text,
+		"double-spaced": behind("\r\n"), "indented": behind("\t\u00a0 "), "quoted twice": behind("> > "), "glued": "Here it is: \ufeff" + text,
 	} {
 		if got, _ := pem.Decode(PlainPEM([]byte(saved))); got == nil || string(pem.EncodeToMemory(got)) != text {
 			t.Errorf("%s, it is read as %v", name, got)
