@@ -120,7 +120,7 @@ func TestAnUpgradeOrAnotherGroupWaitsForTheRoomOfAGroupThatMayRevert(t *testing.
 					s.Run(10 * time.Minute)
 				}
 				equal(t, "the rival meanwhile", s.holds("rival"), "0:")
-equal(t, "its state", s.statusOf("rival").State, message.RollingOut)
+				equal(t, "its state", s.statusOf("rival").State, message.RollingOut)
 				contains(t, s.statusOf("rival").Note, "room")
 				s.Run(12 * time.Hour)
 				equal(t, "that the database has gone back", s.holds("db") == "0:a", end != "passes")
