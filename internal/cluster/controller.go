@@ -212,6 +212,7 @@ func New(config Config) (*Controller, error) {
 			c.controls.resendFiles()
 		})
 		in := intake.New(config.Loop, config.Node, config.Depot, c.holdings.now)
+		in.BeforeApply = c.holdings.refresh
 		in.OnApply, in.Share, in.Terms = c.expect, c.holdings.share, lending{c}.terms
 		return in
 	})

@@ -68,6 +68,8 @@ type holdings struct {
 	copies   map[digest.Sum]*copying
 
 	retained []digest.Sum
+	// outgrown are the releases that this controller has ceased to need, and that a peer still lists.
+	outgrown map[digest.Sum]bool
 	// shared are the releases of an agent that uses this controller's depot.
 	shared []digest.Sum
 	// current is set once the log is known to have caught up, and asking while that is found out.
@@ -87,7 +89,7 @@ type copying struct {
 }
 
 func newHoldings(c *Controller) *holdings {
-	h := &holdings{c: c, own: peerState{Level: level.Top}, copies: map[digest.Sum]*copying{}}
+	h := &holdings{c: c, own: peerState{Level: level.Top}, copies: map[digest.Sum]*copying{}, outgrown: map[digest.Sum]bool{}}
 	h.alarm = loop.NewAlarm(c.loop, h.review)
 	c.config.Depot.Watch(func() {
 		h.now()
@@ -228,16 +230,26 @@ func (h *holdings) review() {
 	}
 	wanted := h.wanted(names)
 	own := slices.DeleteFunc(sortedSums(wanted), func(release digest.Sum) bool { return !whole[release] })
+	for _, release := range h.own.Held {
+		h.outgrown[release] = true
+	}
+	maps.DeleteFunc(h.outgrown, func(release digest.Sum, _ bool) bool {
+		_, needed := wanted[release]
+		return needed || !elsewhere[release] || !h.current
+	})
 	h.announce(peerState{Held: own, Recovering: h.own.Recovering, Leaderless: h.own.Leaderless, Level: level.Top, Upgraded: h.own.Upgraded})
 	if c.group.Status().Phase != replica.Running || c.broken != nil {
 		h.current = false
 		return // the records may be old, so they must not decide what is deleted
 	}
 
-	// A peer may only be late in deleting one, so that is no reason to tell the ground that it stays.
+	// A peer may only be late in deleting one, so that is no reason to tell the ground that it stays. It
+	// surely is if this controller has been through that release, and the quota has no room to wait for it.
 	lasting := maps.Clone(wanted)
 	for release := range elsewhere {
-		wanted[release] = true
+		if !h.outgrown[release] {
+			wanted[release] = true
+		}
 	}
 	for _, d := range damaged {
 		if _, ok := wanted[d.Release]; ok {

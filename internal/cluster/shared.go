@@ -21,3 +21,16 @@ func (s sharedDepot) Retain(releases []digest.Sum) {
 
 // Lent implements depot.Lent.
 func (sharedDepot) Lent() {}
+
+// Hurry implements depot.RoomJudge.
+func (s sharedDepot) Hurry(release digest.Short) {
+	if judge, ok := s.Holder.(depot.RoomJudge); ok {
+		judge.Hurry(release)
+	}
+}
+
+// IsUrgent implements depot.RoomJudge.
+func (s sharedDepot) IsUrgent(release digest.Short) bool {
+	judge, ok := s.Holder.(depot.RoomJudge)
+	return ok && judge.IsUrgent(release)
+}

@@ -31,7 +31,7 @@ func StopApps(settings config.Node) error {
 // that not every machine has.
 func (p *process) addRuntimes(ctx context.Context, config *agent.Config, depot *ondisk.Depot) error {
 	shared := agentprocess.Config{Loop: p.loop, Dir: p.dataPath(appsDir), Install: depot.Install, Derive: depot.Derive, Share: depot.Share, Read: depot.Read, User: p.AppUser, Hidden: p.outermost().Private()}
-	shared.Copier, shared.CPUQuotas = ondisk.SparesOf(depot), p.Resources.CPU != 0
+	shared.Copier, shared.Admit, shared.CPUQuotas = ondisk.SparesOf(depot), depot.Admission.Admit, p.Resources.CPU != 0
 	agentprocess.ReapInherited()
 	processes, err := agentprocess.New(shared)
 	if err != nil {

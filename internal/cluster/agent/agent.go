@@ -231,6 +231,12 @@ func (a *Agent) retain() {
 		return
 	}
 	a.retained = releases
+	retainAgain(a)
+}
+
+// retainAgain also follows a preparation that was called off, whose release was spared while it was being worked on.
+func retainAgain(a *Agent) {
+	releases := a.retained
 	for _, name := range slices.Sorted(maps.Keys(a.config.Runtimes)) {
 		a.config.Runtimes[name].Retain(releases)
 	}

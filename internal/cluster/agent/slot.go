@@ -95,12 +95,14 @@ type slot struct {
 	// rollback, reverts and undoesSince are the last permit's word on its generation.
 	rollback, reverts bool
 	undoesSince       uint64
-	trial             trial
-	fetch             *preparation
-	recycled          recycled
-	spared            spared
-	hook              *hook
-	metering          *metering
+	// goingBack is the last order's GoesBack.
+	goingBack bool
+	trial     trial
+	fetch     *preparation
+	recycled  recycled
+	spared    spared
+	hook      *hook
+	metering  *metering
 	// heardOf is what other machines knew of the app, when no controller was in reach.
 	heardOf known.App
 	// hooks holds how each one ended, so that none is attempted twice.
@@ -301,7 +303,7 @@ func appendNeeded(s *slot, releases []digest.Sum) []digest.Sum {
 	if s.Withdrawal != nil {
 		releases = append(releases, s.Withdrawal.Releases...)
 	}
-	if s.fetch != nil {
+	if s.fetch != nil && !s.fetch.displaced {
 		releases = append(append(releases, s.fetch.Release), s.fetch.Used...)
 	}
 	if s.hook != nil {
@@ -311,7 +313,7 @@ func appendNeeded(s *slot, releases []digest.Sum) []digest.Sum {
 }
 
 func (s *slot) obey(o order.Order) {
-	s.ack, o.Run = o.Seq, o.Run.Shared()
+	s.ack, s.goingBack, o.Run = o.Seq, o.GoesBack, o.Run.Shared()
 	s.changed()
 	if (o.Run != nil || o.Stop) && o.Generation >= s.Generation {
 		if o.Generation > s.Generation {

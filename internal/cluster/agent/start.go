@@ -2,8 +2,6 @@ package agent
 
 import (
 	"errors"
-	"maps"
-	"slices"
 	"syscall"
 	"time"
 
@@ -106,7 +104,9 @@ type preparation struct {
 	stuck     string
 	failures  int
 	cancelled bool
-	retry     loop.Timer
+	// madeRoom is set once it has found the disk full. A displaced one has given its room away, and only waits.
+	madeRoom, displaced bool
+	retry               loop.Timer
 }
 
 func (s *slot) prepare(fetch order.Fetch) *preparation {
@@ -115,13 +115,14 @@ func (s *slot) prepare(fetch order.Fetch) *preparation {
 	var attempt func()
 	finish := func(err error) {
 		if p.cancelled {
+			retainAgain(a)
 			return
 		}
 		p.ready, p.checked, p.stuck = err == nil, a.loop.Elapsed(), ""
 		if err != nil {
 			a.loop.Log().Warn("cannot prepare a release", "app", s.app, "release", fetch.Release.Short(), "error", err)
 			if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
-				a.dropSpares()
+				makeRoom(s, p)
 			}
 			if p.failures > 0 {
 				p.stuck = err.Error()
@@ -151,7 +152,10 @@ func (s *slot) prepare(fetch order.Fetch) *preparation {
 			checkRoom(err)
 		}
 	}
-	attempt = func() { s.prepareFrom(p, 0, prepared) }
+	attempt = func() {
+		hurry(s, p)
+		s.prepareFrom(p, 0, prepared)
+	}
 	// The slot's next step retains the release, and must come first.
 	s.changed()
 	p.retry = a.loop.After(0, attempt)
@@ -183,22 +187,6 @@ func (s *slot) prepareFrom(p *preparation, next int, done func(error)) {
 		}
 		ready()
 	})
-}
-
-// dropSpares makes room on a full disk. The releases that it gives up only save
-// a rollback its fetch, and the controllers still have them.
-func (a *Agent) dropSpares() {
-	for _, name := range slices.Sorted(maps.Keys(a.config.Runtimes)) {
-		if recycler, ok := as[Recycler](a.config.Runtimes[name]); ok {
-			recycler.DropSpares()
-		}
-	}
-	for _, s := range a.sorted() {
-		if !s.Previous.IsZero() || len(s.PreviousUsed) > 0 {
-			s.Previous, s.PreviousUsed, s.edited = digest.Sum{}, nil, true
-			s.changed()
-		}
-	}
 }
 
 func (p *preparation) cancel() {

@@ -323,6 +323,12 @@ type Hurrier interface {
 	Hurry(release digest.Short)
 }
 
+// RoomJudge is a Hurrier that keeps a reserve of its disk for the releases that are hurried.
+type RoomJudge interface {
+	Hurrier
+	IsUrgent(release digest.Short) bool
+}
+
 // Overlapper is a Cluster that can begin on a patch before its last piece is here.
 type Overlapper interface {
 	// ApplyArriving is Apply with a reader that may have a piece only later. It fails if one is long in coming.

@@ -139,16 +139,21 @@ func (t *layout) fill(ctx context.Context, how Writing) error {
 // hole is what a long run of zeros is cut into.
 var hole = sync.OnceValue(func() Chunk { return ChunkOf(make([]byte, MaxChunk)) })
 
-// lacking is the bytes of the files that are not made, but for long holes.
+// Unholed is the length of some chunks, but for long runs of zeros, which take no room in a file.
+func Unholed(chunks []Chunk) (bytes int64) {
+	for _, chunk := range chunks {
+		if chunk.Size < MaxChunk || chunk != hole() {
+			bytes += int64(chunk.Size)
+		}
+	}
+	return bytes
+}
+
+// lacking is the bytes that the files which are not made will take.
 func (t *layout) lacking() (bytes int64) {
 	for i, entry := range t.m.entries {
-		if t.made[i] {
-			continue
-		}
-		for _, chunk := range entry.Chunks {
-			if chunk.Size < MaxChunk || chunk != hole() {
-				bytes += int64(chunk.Size)
-			}
+		if !t.made[i] {
+			bytes += Unholed(entry.Chunks)
 		}
 	}
 	return bytes

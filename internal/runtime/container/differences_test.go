@@ -39,7 +39,7 @@ func lay(l *launcher, name string, i *image.Image) (unpacked, []string, error) {
 	dir := l.Release(digest.Of([]byte(name)))
 	stack := filepath.Join(dir, stackDir)
 	must(0, os.MkdirAll(stack, 0o700))
-	err := l.stackLayers(i, stack)
+	err := l.stackLayers(digest.Sum{}, i, stack)
 	return stacked(stack, len(layersOf(dir))), layersOf(dir), err
 }
 

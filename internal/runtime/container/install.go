@@ -45,7 +45,7 @@ func (l *launcher) install(id digest.Sum, dir string) error {
 		defer l.keepLayers(layersOf(dir))()
 		err := errors.Join(release.Remove(dir), os.Mkdir(dir, 0o700))
 		if err == nil {
-			problem = l.unpack(files, filepath.Join(dir, stackDir))
+			problem = l.unpack(id, files, filepath.Join(dir, stackDir))
 		}
 		return err
 	}); err != nil {
@@ -60,7 +60,7 @@ func (l *launcher) install(id digest.Sum, dir string) error {
 	return os.WriteFile(filepath.Join(dir, problemFile), []byte(problem.Error()), 0o600)
 }
 
-func (l *launcher) unpack(files filetree.Tree, stack string) error {
+func (l *launcher) unpack(id digest.Sum, files filetree.Tree, stack string) error {
 	images, err := image.Read(files)
 	if err != nil {
 		return err
@@ -73,7 +73,7 @@ func (l *launcher) unpack(files filetree.Tree, stack string) error {
 	if err := errors.Join(err, os.Mkdir(stack, 0o700), os.WriteFile(filepath.Join(stack, configFile), config, 0o600)); err != nil {
 		return err
 	}
-	return l.stackLayers(chosen, stack)
+	return l.stackLayers(id, chosen, stack)
 }
 
 // unpacked is an image as install has left it.

@@ -87,7 +87,7 @@ func layerKey(i *image.Image, from, to int) string {
 }
 
 // stackLayers links a stack to an image's layers, and unpacks those of which there is no sound copy.
-func (l *launcher) stackLayers(i *image.Image, stack string) error {
+func (l *launcher) stackLayers(id digest.Sum, i *image.Image, stack string) error {
 	count := min(max(len(i.Layers), 1), mostLayers)
 	keys, ends := make([]string, count), make([]int, count)
 	for n := range count {
@@ -117,7 +117,7 @@ func (l *launcher) stackLayers(i *image.Image, stack string) error {
 	for n, parts := range sound {
 		// Linux refuses an overlay that has one directory twice.
 		if parts == nil || slices.Contains(below, parts[0]) {
-			next := newLayer{launcher: l, image: i, from: n, to: ends[n], key: keys[n], lower: stacked(stack, len(below)), below: below}
+			next := newLayer{launcher: l, release: id, image: i, from: n, to: ends[n], key: keys[n], lower: stacked(stack, len(below)), below: below}
 			defer next.letGo()
 			var err error
 			if parts, err = next.unpack(); err != nil {

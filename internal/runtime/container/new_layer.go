@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"lodestar/internal/content/digest"
 	"lodestar/internal/content/image"
 	"lodestar/internal/content/release"
 )
@@ -16,6 +17,7 @@ import (
 // newLayer is the making of some of an image's layers into one of a stack.
 type newLayer struct {
 	*launcher
+	release  digest.Sum
 	image    *image.Image
 	from, to int
 	key      string
@@ -48,6 +50,13 @@ func (n *newLayer) unpack() (parts []string, err error) {
 	}
 	files := n.heldDir(n.key)
 	base, size := n.findBase(chunks)
+	if base == "" && n.config.Admit != nil {
+		end, err := n.config.Admit(n.release, release.Unholed(chunks))
+		if err != nil {
+			return nil, err
+		}
+		defer end()
+	}
 	var found *differences
 	err = unpackLayer(n.lower, files, func(root string) (err error) {
 		if base == "" {

@@ -42,6 +42,8 @@ type Config struct {
 	Share func(release digest.Sum, dir string, kept digest.Sum, keptDir string) error
 	// Read lets use read a release in place, perhaps more than once. It is called off the loop.
 	Read func(release digest.Sum, use func(filetree.Tree) error) error
+	// Admit, if set, allows a release so many bytes of the disk until end is called. It is called off the loop.
+	Admit func(release digest.Sum, bytes int64) (end func(), err error)
 	// CPUQuotas limits a process by a control group, where the agent can make one, and not by binding it to cores.
 	CPUQuotas bool
 }

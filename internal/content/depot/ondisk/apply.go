@@ -44,6 +44,7 @@ func (d *Depot) apply(patch message.Patch, read depot.PieceReader, patience time
 		if err != nil {
 			return
 		}
+		d.Admission.collectFirst(patch.Target)
 		lease, began := d.store.Lease(), time.Now()
 		defer lease.Close()
 		ctx, end := d.work(ctx, patch.Target)

@@ -29,7 +29,9 @@ func (d *Depot) collectGarbage() {
 	if abandoned := dropUnfinished(d); d.garbage.Swap(false) || dropped || abandoned {
 		complete := false
 		if err == nil {
+			began := time.Now()
 			complete, err = d.store.Sweep()
+			d.Admission.swept(time.Since(began))
 		}
 		if !complete {
 			d.sweepAgain.Reset(choreRetry)

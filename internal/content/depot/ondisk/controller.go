@@ -20,6 +20,7 @@ type Controller struct {
 
 // ForController adds that to a depot.
 func ForController(d *Depot) *Controller {
+	d.Admission.hasQuota = true
 	url := func(machine int) string { return d.config.URL(lan.Machine(machine)) }
 	return &Controller{Depot: d, lenders: lend.NewPool(lend.Config{Client: d.config.Client, URL: url, Log: d.config.Loop.Log(), Cores: cores.Count(), Memory: patch.ApplyMemory})}
 }

@@ -50,6 +50,8 @@ const (
 
 // Depot is a controller's or an agent's depot. It implements depot.Cluster.
 type Depot struct {
+	Admission *Admission
+
 	config Config
 	store  *store.Store
 	disk   *files.Watchdog
@@ -104,6 +106,7 @@ func Open(config Config) (*Depot, error) { return open(config, batchBytes) }
 func open(config Config, batch int) (*Depot, error) {
 	heaplimit.Start()
 	d := &Depot{config: config, batchBytes: batch, gate: cmp.Or(config.gate, new(urgency.Gate)), disk: files.NewWatchdog(config.Dir), memory: patch.NewBudget(patch.ApplyMemory), collect: newSignal(), audit: newSignal()}
+	d.Admission = newAdmission(d)
 	var err error
 	if d.store, err = store.Open(filepath.Join(config.Dir, "store"), d.audit.raise); err != nil {
 		return nil, err

@@ -61,6 +61,17 @@ func (s *drafts) of(target digest.Short) []*draft {
 	return slices.DeleteFunc(slices.Clone(s.all), func(d *draft) bool { return d.target != target })
 }
 
+// cancel ends the work on some, and an agent's wait for their releases.
+func (s *drafts) cancel(chosen func(target digest.Short) bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, d := range s.all {
+		if chosen(d.target) {
+			d.cancel(nil)
+		}
+	}
+}
+
 // supply follows a release's commit.
 func (s *drafts) supply(id digest.Sum) {
 	for _, d := range s.of(id.Short()) {
@@ -167,6 +178,9 @@ func (d *Depot) stopFollowing(id digest.Sum) {
 func (d *Depot) follow(ctx context.Context, id digest.Sum, controller lan.Peer) {
 	defer d.fetches.take(id)() // so that those behind it in line wait for its chunks
 	var failed []lan.Peer
+	var taken int64
+	end := func() {}
+	defer func() { end() }()
 	for from, abreast := 0, true; ctx.Err() == nil; {
 		body, err := d.callFor(ctx, id, controller, "drafts/"+id.String()+"/"+strconv.Itoa(d.config.Self.Index)+"/"+strconv.Itoa(from), 64*(batchChunks+mostElders))
 		page, malformed := wire.Decode[draftPage](body)
@@ -174,6 +188,12 @@ func (d *Depot) follow(ctx context.Context, id digest.Sum, controller lan.Peer) 
 			return
 		}
 		d.lines.Store(id, page.Elders)
+		end()
+		lacking := d.store.Lacking(page.Chunks)
+		if end, err = d.Admission.chunks(false, lacking, taken); err != nil { // no order has asked for it yet
+			return
+		}
+		taken += release.Entry{Chunks: lacking}.Size()
 		pull, began := context.WithValue(ctx, abreastKey{}, abreast), time.Now()
 		for _, peer := range append(page.Elders, controller) {
 			if slices.Contains(failed, peer) {

@@ -15,6 +15,7 @@ import (
 	"lodestar/internal/content/depot"
 	"lodestar/internal/content/digest"
 	"lodestar/internal/content/release"
+	"lodestar/internal/platform/disk/files"
 	"lodestar/internal/platform/lan"
 	"lodestar/internal/platform/urgency"
 	"lodestar/internal/protocol/wire"
@@ -34,7 +35,13 @@ const (
 func (d *Depot) Fetch(id digest.Sum, done func(error)) {
 	letGo := d.store.Hold(id)
 	var err error
-	d.config.Loop.Go(func() { err = d.fetch(d.ctx, id) }, func() {
+	d.config.Loop.Go(func() {
+		d.Admission.collectFirst(id.Short())
+		err = d.fetch(d.ctx, id)
+		if files.IsFull(err) {
+			d.Admission.dropDrafts(func(target digest.Short) bool { return target == id.Short() })
+		}
+	}, func() {
 		d.keepUntilRetain(id)
 		letGo()
 		done(err)
@@ -108,6 +115,12 @@ asking:
 		}
 		if !joined {
 			joined = true
+			end, err := d.Admission.chunks(d.IsUrgent(id.Short()), d.store.Lacking(m.Chunks()), 0)
+			if err != nil {
+				failure = err
+				break
+			}
+			defer end()
 			if err := d.takeOffered(ctx); err != nil {
 				failure = err
 				break

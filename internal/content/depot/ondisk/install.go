@@ -121,6 +121,16 @@ func asKept(d *Depot, tree release.Laid) release.Kept {
 // isIntact reports whether an installed file is one that its app cannot write to.
 func isIntact(entry release.Entry) bool { return entry.Mode&0o022 == 0 && !isHandedOver(entry) }
 
+// writing has a tree ask for its room first. That stays promised until written is called.
+func writing(d *Depot, urgent bool, kept release.Kept) (_ release.Writing, written func()) {
+	end := func() {}
+	admit := func(bytes int64) (err error) {
+		end, err = d.Admission.admit(urgent, bytes, 0)
+		return err
+	}
+	return release.Writing{Source: d.store, Kept: kept, Admit: admit}, func() { end() }
+}
+
 // amend makes a spare tree into dir, which is then closed to other users, and has the time at which it was laid out.
 func amend(d *Depot, id digest.Sum, dir string, m *release.Manifest, spare, kept release.Kept) error {
 	if spare.Manifest == nil {
@@ -128,7 +138,9 @@ func amend(d *Depot, id digest.Sum, dir string, m *release.Manifest, spare, kept
 	}
 	ctx, end := d.work(d.ctx, id.Short())
 	defer end()
-	if err := release.Amend(ctx, spare, m, release.Writing{Source: d.store, Kept: kept}); err != nil {
+	how, written := writing(d, d.IsUrgent(id.Short()), kept)
+	defer written()
+	if err := release.Amend(ctx, spare, m, how); err != nil {
 		return err
 	}
 	if err := errors.Join(os.Chmod(spare.Dir, 0o700), os.Chtimes(spare.Dir, time.Time{}, time.Now())); err != nil {
@@ -204,7 +216,10 @@ func (d *Depot) rewrite(id digest.Sum, dir string, m *release.Manifest, kept rel
 	if err := errors.Join(os.MkdirAll(filepath.Dir(draft), 0o755), os.Mkdir(draft, 0o700)); err != nil {
 		return err
 	}
-	err := release.WriteBeside(ctx, draft, m, release.Writing{Source: d.store, Kept: kept})
+	_, absent := os.Lstat(dir)
+	how, written := writing(d, absent == nil || d.IsUrgent(id.Short()), kept) // an app may be down until its files are mended
+	defer written()
+	err := release.WriteBeside(ctx, draft, m, how)
 	if err == nil {
 		err = files.Merge(draft, dir)
 	}

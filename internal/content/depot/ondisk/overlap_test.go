@@ -54,7 +54,7 @@ func TestAgentsFetchAReleaseWhileItsPatchArrives(t *testing.T) {
 	}
 	for _, agent := range agents {
 		eventually(t, "an agent has all but the last unit", func() bool { return agent.Stored() >= s.Size()/2 })
-		if _, err := agent.store.Sweep(); err != nil || agent.Stored() < s.Size()/2 || agent.Has(s.ID()) || !agent.isUrgent(p.Target) {
+		if _, err := agent.store.Sweep(); err != nil || agent.Stored() < s.Size()/2 || agent.Has(s.ID()) || !agent.IsUrgent(p.Target) {
 			t.Fatalf("after a sweep it stores %d bytes: %v", agent.Stored(), err)
 		}
 	}

@@ -43,14 +43,15 @@ func (d *Depot) Hurry(release digest.Short) {
 	}
 }
 
-func (d *Depot) isUrgent(release digest.Short) bool {
+// IsUrgent implements depot.RoomJudge.
+func (d *Depot) IsUrgent(release digest.Short) bool {
 	d.hurried.mu.Lock()
 	defer d.hurried.mu.Unlock()
 	return time.Now().Before(d.hurried.until[release])
 }
 
 func (d *Depot) markUrgent(w http.ResponseWriter, id digest.Sum) {
-	if d.isUrgent(id.Short()) {
+	if d.IsUrgent(id.Short()) {
 		w.Header().Set(urgentHeader, "1")
 	}
 }
