@@ -2,9 +2,12 @@ package cluster
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"lodestar/internal/platform/lan"
+	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 )
 
@@ -59,4 +62,40 @@ func TestAnAppsUsersAreToldEveryAddressOfItsMachines(t *testing.T) {
 	s.leader().Kill()
 	expect(1, []string{"10.0.0.3"}, "10.0.0.1 10.0.0.3 127.0.0.1")
 	expect(1, nil, "")
+}
+
+func TestARollbackTakesTheRoomOfAnotherAppsEarlierRelease(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1, 1)
+	deploy := func(app string, generation uint64, release string, rollback bool) {
+		next := intent(generation, release)
+		next.App, next.Spec.Replicas, next.Rollback = app, 1, rollback
+		s.deploy(next)
+		s.Run(10 * time.Minute)
+	}
+	deploy("radar", 1, "x", false)
+	deploy("radar", 2, "y", false)
+	s.machines[0].room = 2
+	if deploy(web, 1, "a", false); !s.machines[0].whole[releaseOf("x")] {
+		t.Fatal("a routine deploy has taken the release that a rollback needs")
+	}
+	s.machines[0].room = 3
+	s.expect(1, message.Running)
+	deploy(web, 2, "b", true)
+	s.expect(2, message.Running)
+}
+
+func TestAControllerKeepsNoReleaseForAPeerThatIsLateInDeletingIt(t *testing.T) {
+	t.Parallel()
+	s := installed(t, 3)
+	s.install(intent(2, "b"))
+	s.Run(time.Minute)
+	leader := s.leader()
+	late := slices.IndexFunc(leader.holdings.peers[:], func(p *peerState) bool { return p != nil })
+	listed := *leader.holdings.peers[late]
+	s.install(intent(3, "c"))
+	leader.holdings.hear(lan.Replica(late), &listed)
+	if leader.holdings.refresh(); !slices.Contains(listed.Held, releaseOf("a")) || leader.whole[releaseOf("a")] {
+		t.Errorf("the peer lists %v, and the leader has %v", listed.Held, leader.Releases())
+	}
 }

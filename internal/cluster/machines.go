@@ -254,7 +254,7 @@ func (c *Controller) ready() bool {
 func (c *Controller) order(a *tracked, s *place.Slot, o order.Order) {
 	c.seq++
 	o.App, o.Seq = a.Name, c.seq
-	o.GoesBack = a.Record.Rollback && a.Record.Phase == app.Rolling || a.Record.Phase == app.Reverting
+	o.GoesBack = a.Record.Rollback && !a.Record.Phase.State().Settled() || a.Record.Phase == app.Reverting
 	if o.Run != nil || o.Stop {
 		o.Generation = max(a.Record.Generation, a.Record.Proven, o.PurgedBy) // the record may have been lost
 	}

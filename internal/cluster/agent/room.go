@@ -44,11 +44,20 @@ func makeRoom(s *slot, p *preparation) {
 			other.changed()
 		}
 		// Only once, or an urgent release that can never fit would keep all others out.
-		if urgent && !p.madeRoom && other != s && other.fetch != nil && !isUrgent(other, other.fetch) {
+		if urgent && !p.madeRoom && other != s && isOnlyFetched(other) && !isUrgent(other, other.fetch) {
 			displace(other, s.app)
 		}
 	}
 	p.madeRoom = true
+}
+
+// isOnlyFetched reports whether a slot has fetched a release, or is doing so, that nothing else of it needs.
+func isOnlyFetched(s *slot) bool {
+	if s.fetch == nil || s.fetch.displaced {
+		return false
+	}
+	needed := appendNeeded(s, nil)
+	return !slices.Contains(needed[slices.Index(needed, s.fetch.Release)+1:], s.fetch.Release)
 }
 
 // displace gives up the release that a slot has fetched and not begun to run, and fetches it again later.
