@@ -899,3 +899,5 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A stolen agent could not be revoked, once its place had been under an earlier issuer](agent-cannot-be-revoked-twice.md)
 - [Controllers that were all installed again after a rotation were cut off for ten minutes](reinstalled-controllers-have-no-keepers.md)
 - [Three more ways in which a custom hook lost work](second-instances-of-custom-hooks.md)
+- [An urgent rollback waited ten minutes behind another app's archive](bulk-release-fills-a-machine.md)
+- [A controller stored seven releases under a quota of four](controller-passes-its-quota.md)

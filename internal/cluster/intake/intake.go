@@ -35,7 +35,7 @@ const (
 type Intake struct {
 	// OnApply, if set, is told the target of each patch that a depot.Overlapper has been applying for longApply.
 	OnApply func(target digest.Short)
-	// BeforeApply has the depot told what is no longer needed, since the quota counts on the room of that.
+	// BeforeApply, if set, has the depot told what is no longer needed, since the quota counts on the room of that.
 	BeforeApply func()
 	// Share may give more than one place only if the depot is a depot.Abandoner.
 	Share func() Share
@@ -97,7 +97,7 @@ func (r rest) hopeless(err error) bool {
 
 // New starts an intake, which calls changed when Needed has changed.
 func New(l loop.Loop, node *custody.Node, store depot.Cluster, changed func()) *Intake {
-	in := &Intake{loop: l, node: node, store: store, BeforeApply: func() {}, Share: func() Share { return Share{Of: 1} }, changed: changed, applying: map[use]task{}, whole: map[use]time.Duration{}, resting: map[use]rest{}}
+	in := &Intake{loop: l, node: node, store: store, Share: func() Share { return Share{Of: 1} }, changed: changed, applying: map[use]task{}, whole: map[use]time.Duration{}, resting: map[use]rest{}}
 	in.alarm = loop.NewAlarm(l, in.step)
 	soon := func() {
 		in.surveyed = nil
@@ -329,7 +329,9 @@ func (in *Intake) apply(t task, how func(message.Patch, depot.PieceReader, func(
 	if borrower, ok := in.store.(depot.Borrower); ok && in.Terms != nil && !t.spare && (t.distance == 0 || !t.urgent()) {
 		borrower.Borrow(in.Terms(t.app, releasesOf(in.survey().shipment, t.app), patch))
 	}
-	in.BeforeApply()
+	if in.BeforeApply != nil {
+		in.BeforeApply()
+	}
 	how(patch, read, func(err error) {
 		delete(in.applying, useOf(patch))
 		in.surveyed = nil
