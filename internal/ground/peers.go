@@ -56,6 +56,9 @@ func (g *Ground) HearAccount(other api.Replica) {
 	peer := &g.peers[other.Index]
 	peer.noLogbooks = other.NoLogbooks
 	peer.room, peer.servesUntil = g.roomOf(other), 0
+	if other.Short {
+		g.planner.Shed()
+	}
 	if other.Healthy {
 		peer.servesUntil = g.loop.Elapsed() + loop.Wall(g.loop, accountMemory)
 	}

@@ -64,6 +64,9 @@ func judgeRoom(g *Ground, coming int64, crowded func(), done func(error)) {
 				short = append(short, other.Index)
 			}
 		}
+		if len(short) > 0 {
+			g.planner.Shed()
+		}
 		switch slices.Sort(short); {
 		case len(short) > 1:
 			crowded()

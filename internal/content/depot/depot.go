@@ -316,6 +316,12 @@ type Abandoner interface {
 // ErrAbandoned follows Abandon, and says nothing of the patch.
 var ErrAbandoned = errors.New("the patch was left to another controller")
 
+// Forgetter is a Ground that spares a new patch for a while, until the catalogue can name it.
+type Forgetter interface {
+	// ForgetPatch says that the catalogue has named a patch and dropped it, so the next RetainPatches need not spare it.
+	ForgetPatch(patch digest.Sum)
+}
+
 // Hurrier is a depot whose work on different releases competes for a machine.
 type Hurrier interface {
 	// Hurry puts work on a release ahead of all other, for some minutes: applying

@@ -29,7 +29,7 @@ func fedUploads(g *Ground) *upload.Server {
 	uploads := upload.NewServer(g.store, refuse, func() { g.garbage.Store(true) })
 	uploads.Idle = fedIdle
 	uploads.Admit = func(m *release.Manifest, lacking int64) error {
-		if !g.fits(m, lacking, m.Size()) {
+		if !g.fits(m, lacking) {
 			return errors.New("this replica's disk is nearly full")
 		}
 		return nil

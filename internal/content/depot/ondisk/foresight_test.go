@@ -10,6 +10,7 @@ import (
 	"slices"
 	"testing"
 
+	"lodestar/internal/content/depot"
 	"lodestar/internal/content/digest"
 	"lodestar/internal/content/patch/guess"
 	"lodestar/internal/content/release"
@@ -84,5 +85,12 @@ func TestAGuessThatAnUploadLeftUnfinishedIsNotUsed(t *testing.T) {
 	}
 	if found, guessed := g.foresight.guessed(s.Manifest, nil); guessed {
 		t.Errorf("it guessed %+v", found)
+	}
+}
+
+func TestAFedUploadNeedsOnlyTheReserveOfItsOwnRelease(t *testing.T) {
+	s := newSample(t, noise(1, 1000))
+	if !leavesReserve(depot.Room{Size: 250e9, Free: 20e9}, s.Manifest, 1000) || leavesReserve(depot.Room{Size: 250e9, Free: 200e6}, s.Manifest, 1000) {
+		t.Error("it needs a tenth of the disk, or may take the reserve")
 	}
 }

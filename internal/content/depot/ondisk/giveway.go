@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"lodestar/internal/content/depot"
 	"lodestar/internal/content/digest"
 	"lodestar/internal/content/release"
 	"lodestar/internal/platform/wait"
@@ -59,13 +60,14 @@ func (g *Ground) giveWay(spared ...digest.Sum) {
 }
 
 // fits reports whether the bytes that a release lacks leave the disk its reserve, if need be once others have given way.
-func (g *Ground) fits(m *release.Manifest, lacking, largest int64) bool {
-	fits := func() bool {
-		room := g.Room()
-		return room.Free-lacking >= room.Reserve(largest)
-	}
-	if lacking > 0 && !fits() {
+func (g *Ground) fits(m *release.Manifest, lacking int64) bool {
+	if lacking > 0 && !leavesReserve(g.Room(), m, lacking) {
 		g.giveWay(m.ID())
 	}
-	return fits()
+	return leavesReserve(g.Room(), m, lacking)
+}
+
+// leavesReserve goes by the release at hand. Only the ledger knows the largest, and a deploy's trial has asked that.
+func leavesReserve(room depot.Room, m *release.Manifest, lacking int64) bool {
+	return room.Free-lacking >= room.Reserve(m.Size())
 }

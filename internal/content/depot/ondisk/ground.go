@@ -48,8 +48,9 @@ type Ground struct {
 }
 
 var (
-	_ depot.Ground  = (*Ground)(nil)
-	_ depot.Cluster = (*Depot)(nil)
+	_ depot.Ground    = (*Ground)(nil)
+	_ depot.Forgetter = (*Ground)(nil)
+	_ depot.Cluster   = (*Depot)(nil)
 )
 
 // OpenGround loads or creates a ground replica's depot.
@@ -77,7 +78,7 @@ func openGround(config Config, grace time.Duration) (*Ground, error) {
 	g.uploads.Guess = guess.Judge(d.store)
 	g.uploads.Base, g.fed = g.baseManifest, fedUploads(g)
 	g.uploads.Admit = func(m *release.Manifest, lacking int64) error {
-		g.fits(m, lacking, m.Size()) // An urgent one may take the reserve.
+		g.fits(m, lacking) // An urgent one may take the reserve.
 		return nil
 	}
 	g.finder.Source, g.finder.Has = d.store, d.store.Has

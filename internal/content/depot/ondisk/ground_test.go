@@ -154,8 +154,12 @@ func TestStoredPatchesAreCopiedCheckedAndCollected(t *testing.T) {
 			t.Fatalf("piece %d of the copy does not prove itself", index)
 		}
 	}
-	if ground[1].ground.patches.retain(nil) {
+	if ground[1].ground.patches.retain(setOf(nil)) {
 		t.Error("a new patch would be collected")
+	}
+	ground[1].ground.ForgetPatch(patch.ID)
+	if len(ground[1].ground.patches.unwanted()) > 0 || !ground[1].ground.patches.retain(nil) {
+		t.Error("one that was dropped does not go with the next list")
 	}
 	reopened.retain(nil)
 	if reopened.collect(); reopened.has(patch.ID) {

@@ -40,7 +40,7 @@ type patches struct {
 }
 
 type storedPatch struct {
-	// built is zero for a patch from before this start.
+	// built is zero for a patch from before this start, and one that the catalogue has dropped.
 	built time.Time
 	// tree is loaded at first use.
 	tree *pieceTree
@@ -175,6 +175,18 @@ func (p *patches) remove(id digest.Sum, stored *storedPatch) {
 	p.mu.Unlock()
 	if current {
 		_ = os.Remove(p.path(id))
+	}
+}
+
+// ForgetPatch implements depot.Forgetter.
+func (g *Ground) ForgetPatch(id digest.Sum) {
+	g.patches.mu.Lock()
+	defer g.patches.mu.Unlock()
+	if stored := g.patches.all[id]; stored != nil {
+		stored.built = time.Time{}
+		if g.patches.retained != nil {
+			g.patches.retained[id] = true // The last list may be older than the patch, which others may share.
+		}
 	}
 }
 
