@@ -901,3 +901,6 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [Three more ways in which a custom hook lost work](second-instances-of-custom-hooks.md)
 - [An urgent rollback waited ten minutes behind another app's archive](bulk-release-fills-a-machine.md)
 - [A controller stored seven releases under a quota of four](controller-passes-its-quota.md)
+- [Deploys were turned away, since patches that had arrived filled the ground](delivered-patches-fill-the-ground.md)
+- [A patch between archives of many members killed a controller at each start](patch-ends-its-process.md)
+- [On a disk over nine tenths full, an upload was not passed on](upload-not-passed-on.md)

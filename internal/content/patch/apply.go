@@ -110,7 +110,6 @@ func applyPatch(ctx context.Context, patch io.Reader, held []*release.Manifest, 
 type applier struct {
 	forest
 	sink     release.Sink
-	memory   *Budget
 	await    func(size int) error
 	progress *progress
 	// delegated is nil if all is decoded here. bases are the ids of the roots after the first.
@@ -419,6 +418,11 @@ func (a *applier) view(e extent) (scratch.Blob, error) {
 
 func (a *applier) assemble(n *node) (err error) {
 	closer, parts := a.closer(n, a.memory), blobsOf(n.parts)
+	members := memberRoom{forest: &a.forest}
+	defer members.giveBack()
+	if err := container.RoomToClose(n.format, parts, members.take); err != nil {
+		return err
+	}
 	if n.isFile() {
 		n.chunks, err = chunked(a, func(w io.Writer) error { return closer.Close(a.ctx, w, n.format, parts) })
 		return err

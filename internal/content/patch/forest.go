@@ -25,6 +25,7 @@ type forest struct {
 	source  release.Source
 	store   *scratch.Store
 	tempDir string
+	memory  *Budget
 	// failure is nil in Make, which reads an archive too often to do so in place. See fail.
 	failure *atomic.Pointer[error]
 	// solid has the target's zips opened as container.Solid.
@@ -142,7 +143,9 @@ func (f *forest) open(n *node, recipes bool) error {
 			return err
 		}
 	}
-	parts, err := container.Opener{Version: f.version, Store: f.store, Limit: n.size * n.expansion, NoRecipes: !recipes}.Open(format, data)
+	members := memberRoom{forest: f}
+	defer members.giveBack()
+	parts, err := container.Opener{Version: f.version, Store: f.store, Limit: n.size * n.expansion, NoRecipes: !recipes, Room: members.take}.Open(format, data)
 	if isUnsuitable(err) {
 		n.why = container.Reason(err)
 		return nil
@@ -160,7 +163,9 @@ func (f *forest) open(n *node, recipes bool) error {
 	n.format, n.parts = format, make([]*node, len(parts))
 	for i, p := range parts {
 		part := n.mentioned[i]
-		if part == nil {
+		if part == nil && f.failure != nil {
+			continue // Apply has no use for it
+		} else if part == nil {
 			part = n.newPart(i)
 		}
 		part.name, part.blob, part.size, part.deflated, part.expansion = p.Name, p.Data, p.Data.Size(), p.Deflated, expansion

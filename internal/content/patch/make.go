@@ -68,7 +68,8 @@ func makePatch(ctx context.Context, w io.Writer, target *release.Manifest, sourc
 	}
 	m.kept = keptUnits{o.Keep, digest.Of(append(header.encode(), byte(o.Effort)))}
 	m.store = scratch.New(o.TempDir, maxScratch)
-	return bases, errors.Join(m.write(w, cmp.Or(o.Memory, NewBudget(MakeMemory)), o.Costs), m.store.Close())
+	m.memory = cmp.Or(o.Memory, NewBudget(MakeMemory))
+	return bases, errors.Join(m.write(w, m.memory, o.Costs), m.store.Close())
 }
 
 // chooseBases adds to bases, most useful first, the others that hold enough of what is still missing.

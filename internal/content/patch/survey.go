@@ -79,7 +79,7 @@ func (m *maker) survey() (*survey, error) {
 	for _, root := range m.roots[1:] {
 		bases = append(bases, root.parts...)
 	}
-	for parts := 0; len(targets)+len(bases) > 0; {
+	for left := mostParts; len(targets)+len(bases) > 0; {
 		if err := each(m.ctx, slices.Concat(targets, bases), func(n *node) (err error) {
 			if !n.isFile() {
 				err = n.cut()
@@ -93,21 +93,9 @@ func (m *maker) survey() (*survey, error) {
 			v.addBase(n)
 		}
 		changed, vanished := m.differences(v, targets, bases)
-		if err := each(m.ctx, slices.Concat(changed, vanished), func(n *node) error { return m.open(n, n.inTarget()) }); err != nil {
+		var err error
+		if targets, bases, err = m.openWithin(&left, changed, vanished); err != nil {
 			return nil, err
-		}
-		targets, bases = nil, nil
-		for _, n := range changed {
-			// A part takes a step of the plan; its run and the nodes that it names take more.
-			parts += len(n.parts)
-			if parts > maxSteps/5 {
-				parts -= len(n.parts)
-				n.parts, n.format = nil, container.None
-			}
-			targets = append(targets, n.parts...)
-		}
-		for _, n := range vanished {
-			bases = append(bases, n.parts...)
 		}
 	}
 	return v, nil

@@ -170,6 +170,11 @@ func (b *Builder) servePatch(w http.ResponseWriter, r *http.Request) {
 func (b *Builder) make(ctx context.Context, w io.Writer, c commission) ([]patch.Cost, error) {
 	ids, began := append([]digest.Sum{c.Recipe.Target}, c.Recipe.Bases...), time.Now()
 	defer b.store.Hold(ids...)()
+	end, err := b.tries.begin(c.Recipe.work())
+	if err != nil {
+		return nil, err
+	}
+	defer end()
 	ctx, job := b.gate.Begin(ctx, c.Urgent)
 	defer job.End()
 	b.jobs.Store(c.Name, job)

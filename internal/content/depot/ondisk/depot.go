@@ -79,6 +79,7 @@ type Depot struct {
 	swarms     swarms
 	paces      paces
 	passing    passing
+	tries      tries
 	hurried    hurried
 	drafts     drafts
 	// following has a context.CancelFunc for each release whose draft an agent follows.
@@ -111,6 +112,7 @@ func open(config Config, batch int) (*Depot, error) {
 	if d.store, err = store.Open(filepath.Join(config.Dir, "store"), d.audit.raise); err != nil {
 		return nil, err
 	}
+	d.tries = openTries(filepath.Join(config.Dir, triesDir))
 	d.passing = passing{inMemory: passingBytes, spill: spill{dir: config.Dir, room: d.Room}}
 	d.ctx, d.cancel = context.WithCancel(context.Background())
 	d.collectAgain = time.AfterFunc(resumeLook, d.collect.raise)

@@ -16,6 +16,7 @@ import (
 	"lodestar/internal/content/patch/version"
 	"lodestar/internal/content/release"
 	"lodestar/internal/platform/urgency"
+	"lodestar/internal/protocol/wire"
 )
 
 // job is one patch to build: it must give the wanted chunks of target to a
@@ -36,11 +37,7 @@ func (j job) draftSmallest(order depot.Order) (*patchDraft, error) {
 	if order.Plain {
 		return j.draft(j.writeChunks)
 	}
-	var largest []patch.Cost
-	difference, err := j.draftFrom(func(ctx context.Context, w io.Writer) (err error) {
-		largest, err = j.writeDifference(ctx, w, order)
-		return err
-	}, order)
+	difference, largest, err := j.draftDifference(order)
 	if err != nil {
 		if isDamage(err) || j.ctx.Err() != nil {
 			return nil, err
@@ -62,6 +59,22 @@ func (j job) draftSmallest(order depot.Order) (*patchDraft, error) {
 	difference.Discard()
 	chunks.largest, chunks.checkerFault = largest, difference.checkerFault
 	return chunks, nil
+}
+
+// draftDifference makes one and checks it, unless that has been ending this replica. A builder keeps its own count.
+func (j job) draftDifference(order depot.Order) (difference *patchDraft, largest []patch.Cost, err error) {
+	if order.Builder == "" {
+		end, err := j.tries.begin(j.recipeOf(order).work())
+		if err != nil {
+			return nil, nil, err
+		}
+		defer end()
+	}
+	difference, err = j.draftFrom(func(ctx context.Context, w io.Writer) (err error) {
+		largest, err = j.writeDifference(ctx, w, order)
+		return err
+	}, order)
+	return difference, largest, err
 }
 
 // cappedWriter fails once it has been given more than room bytes.
@@ -123,6 +136,14 @@ type recipe struct {
 	Related []digest.Sum   `cbor:"4,keyasint,omitempty"`
 	Effort  depot.Effort   `cbor:"5,keyasint,omitempty"`
 	Format  version.Number `cbor:"6,keyasint,omitempty"`
+}
+
+// work names a recipe for tries. The effort changes with the time that is left, so all count as one but the quickest, which opens next to nothing.
+func (r recipe) work() digest.Sum {
+	if r.Effort != depot.Raw {
+		r.Effort = depot.Best
+	}
+	return digest.Of(wire.Encode(r))
 }
 
 // makeDifference makes one here, and says which files cost the most.

@@ -6,6 +6,7 @@ import (
 	"io"
 
 	"lodestar/internal/content/depot/chunkpatch"
+	"lodestar/internal/content/digest"
 	"lodestar/internal/content/patch"
 	"lodestar/internal/content/release"
 )
@@ -33,6 +34,12 @@ func (d *Depot) decode(ctx context.Context, r io.Reader, bases []*release.Manife
 	_ = in.UnreadByte()
 	options := patch.ApplyOptions{TempDir: d.config.Dir, Memory: d.memory}
 	if pieces, ok := r.(*pieceStream); ok {
+		head, _ := in.Peek(in.Buffered())
+		end, err := d.tries.begin(digest.Of(head))
+		if err != nil {
+			return nil, err
+		}
+		defer end()
 		options.Await = pieces.await
 		if pieces.loan != nil {
 			options.Delegate = pieces.loan

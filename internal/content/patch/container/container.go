@@ -126,6 +126,7 @@ type Opener struct {
 	Limit int64
 	// NoRecipes leaves RecipePart empty, which is much faster.
 	NoRecipes bool
+	Room      Room
 }
 
 // Open returns the parts of data. Some are views of it.

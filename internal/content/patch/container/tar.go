@@ -66,6 +66,11 @@ func (o Opener) openTar(data scratch.Blob) ([]Part, error) {
 	parts := []Part{{Name: ":skeleton"}}
 	at, longName := int64(0), ""
 	for at+tarBlock <= data.Size() && len(parts) < maxMembers {
+		if len(parts) == leastAsked/perTarMember {
+			if err := o.Room.ask(perTarMember * maxMembers); err != nil {
+				return nil, err
+			}
+		}
 		block, err := readRange(data, at, at+tarBlock, tarBlock)
 		if err != nil {
 			return nil, err

@@ -202,12 +202,16 @@ func (o Opener) openZip(data scratch.Blob, sum func([]zipEntry) error) ([]Part, 
 	if err != nil {
 		return nil, err
 	}
+	if err := o.Room.ask(perDirectoryByte * min(end-start, maxDirectory)); err != nil {
+		return nil, err
+	}
 	directory, err := readRange(data, start, end, maxDirectory)
 	if err != nil {
 		return nil, err
 	}
-	var entries []zipEntry
-	var offsets []int64
+	// Growing these would take as much memory again.
+	count := min(bytes.Count(directory, []byte(centralMagic)), len(directory)/centralSize)
+	entries, offsets := make([]zipEntry, 0, count), make([]int64, 0, count)
 	at, held := int64(0), 0
 	for len(directory) > 0 {
 		if len(directory) < centralSize || !bytes.HasPrefix(directory, []byte(centralMagic)) || held > 2*maxDirectory {
@@ -231,8 +235,8 @@ func (o Opener) openZip(data scratch.Blob, sum func([]zipEntry) error) ([]Part, 
 		return nil, err
 	}
 
-	skeleton := binary.AppendUvarint(nil, uint64(origin))
-	parts := []Part{{Name: ":skeleton"}}
+	skeleton := binary.AppendUvarint(make([]byte, 0, held+len(entries)*(descriptorSize+8)+len(gap)+len(tail)+32), uint64(origin))
+	parts := append(make([]Part, 0, 1+len(entries)), Part{Name: ":skeleton"})
 	for i := range entries {
 		e := &entries[i]
 		parts = append(parts, Part{Name: string(e.name()), Data: e.data, Deflated: e.deflated()})
