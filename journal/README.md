@@ -22,6 +22,7 @@ To learn the design, begin with [custody](custody-by-state.md), [scheduling](sch
 - [Twenty thousand sites on one ground](twenty-thousand-sites.md)
 - [Forty thousand sites, and a million rows](forty-thousand-sites.md)
 - [Forty thousand sites, a second time](forty-thousand-sites-again.md)
+- [Urgent work on an overloaded ground](urgent-under-overload.md)
 - [A rollout over thousands of machines](wide-rollouts.md)
 - [What one fault costs a delivery](one-fault-in-a-delivery.md)
 - [2,000 real sites, and other runs on many machines](real-sites.md)
