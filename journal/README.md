@@ -146,6 +146,7 @@ To learn the design, begin with [custody](custody-by-state.md), [scheduling](sch
 - [Apps that outlive their agent](process-runtime.md)
 - [Nine known bugs of machines](machines-known-bugs.md)
 - [An agent's work follows the change](agents-trees.md)
+- [One reading, and a spare tree that is amended](spare-trees.md)
 - [The machines' share of a delivery](machines-share.md)
 - [The way of the bytes, from the client to each machine](the-bytes-way.md)
 - [Urgent work first, and stages that overlap](overlap-at-a-site.md)

@@ -26,6 +26,7 @@ func (d *Depot) collectGarbage() {
 		d.notify()
 	}
 	d.reportSurplus(dropped)
+	manifestCopies{d}.collect()
 	if abandoned := dropUnfinished(d); d.garbage.Swap(false) || dropped || abandoned {
 		complete := false
 		if err == nil {

@@ -56,6 +56,9 @@ func (d *Depot) fetch(ctx context.Context, id digest.Sum) error {
 	lease := d.store.Lease()
 	defer lease.Close()
 	m, _ := d.store.Manifest(id)
+	if m == nil {
+		m = manifestCopies{d}.find(id)
+	}
 	var err error
 	if m == nil || len(d.store.Missing(m)) > 0 {
 		m, err = d.gather(ctx, id, m)

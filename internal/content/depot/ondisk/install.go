@@ -40,6 +40,7 @@ func (d *Depot) Install(id digest.Sum, dir string, uid, gid int) error {
 }
 
 func (d *Depot) makeExact(id digest.Sum, dir string, m *release.Manifest) error {
+	defer manifestCopies{d}.keep(id)
 	// A check is never paused, since a replica may be down until it ends.
 	extra, err := release.Verify(d.ctx, dir, m, d.store.Proofs.Matches)
 	linked := errors.Is(err, release.ErrLinked)

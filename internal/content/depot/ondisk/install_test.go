@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"syscall"
 	"testing"
@@ -102,4 +103,20 @@ func TestATreeThatIsLinkedFromAnotherGetsItsOwnFilesAndKeepsItsOwnLinks(t *testi
 	if got := filesOf(t, top+"/tree", isLinked); !slices.Equal(got, []string{"tool", "twin"}) {
 		t.Errorf("%v have a second link", got)
 	}
+}
+
+func TestAWholeTreePassesItsCheckThoughTheOnlyManifestIsDamaged(t *testing.T) {
+	agent, s, dir := newSite(t, 1)[3], newSample(t, []byte("text")), t.TempDir()+"/tree"
+	id := s.ID()
+	agent.plant(t, s)
+	agent.Retain([]digest.Sum{id})
+	ok(t, agent.Install(id, dir, -1, -1))
+	ok(t, os.WriteFile(agent.config.Dir+"/store/manifests/"+id.String(), []byte("rot"), 0o600))
+	s.Manifest = nil
+	runtime.GC() // the manifest leaves memory
+	if ok(t, agent.Install(id, dir, -1, -1)); !agent.Has(id) {
+		t.Error("the release has not been mended")
+	}
+	agent.Retain(nil)
+	eventually(t, "the copy has gone with its release", func() bool { return manifestCopies{agent.Depot}.find(id) == nil })
 }
