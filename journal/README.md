@@ -47,6 +47,8 @@ To learn the design, begin with [custody](custody-by-state.md), [scheduling](sch
 - [Searching over the order of booking](searching-the-order.md)
 - [Pieces of which there is no word](unanswered-pieces.md)
 - [Waiting for room at a relay](waiting-for-room.md)
+- [Which pieces idle time repeats](idle-repeats.md)
+- [Decoding before urgent work](decoding-before-urgent-work.md)
 - [The base that makes a release run soonest](soonest-base.md)
 - [After a planned absence](silent-windows.md)
 - [Sending ahead](sending-ahead.md)

@@ -318,6 +318,8 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A new plan made the ground forget a missed window](a-new-plan-forgot-a-missed-window.md)
 - [After a planned change of a site's key, its notices are dropped until it hears of that](new-key-drops-notices-under-way.md)
 - [A full relay was sent the same bytes again and again](full-relay-was-sent-the-same-bytes.md)
+- [A build that had arrived crossed again at its deploy](arrived-build-crossed-again.md)
+- [A half-sent upgrade began again after a fix](passed-upgrade-began-again.md)
 
 ## Carried media
 - [A release that was lost at both ends failed every export](export-fails-for-a-lost-release.md)

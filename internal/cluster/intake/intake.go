@@ -229,6 +229,12 @@ func surveyOf(shipment message.Shipment, releases []digest.Sum) *survey {
 	return s
 }
 
+// passed reports whether a patch that no longer waits has had its work done by another, and not just ended itself.
+func (s *survey) passed(patch message.Patch) bool {
+	rival := func(other message.Patch) bool { return other.Target == patch.Target && useOf(other) != useOf(patch) }
+	return !s.held[patch.Target] || slices.ContainsFunc(s.shipment.Jobs, func(job message.Job) bool { return slices.ContainsFunc(job.Patches, rival) })
+}
+
 func (in *Intake) step() {
 	waiting := in.survey().waiting
 	for _, t := range in.tasks() {
@@ -269,6 +275,9 @@ func (in *Intake) tasks() (tasks []task) {
 				}
 			}
 			if !s.waiting[id] {
+				if abandoner, ok := in.store.(depot.Abandoner); ok && busy && s.passed(patch) {
+					abandoner.Abandon(patch.Target)
+				}
 				continue
 			}
 			t := task{Patch: patch, app: job.App, priority: job.Priority, distance: share.distance(job.App)}

@@ -1,7 +1,10 @@
 package custody
 
 import (
+	"time"
+
 	"lodestar/internal/content/digest"
+	"lodestar/internal/dtn/fleet"
 	"lodestar/internal/dtn/pieces"
 	"lodestar/internal/protocol/message"
 )
@@ -44,11 +47,13 @@ func (n *Node) Reader(named message.Patch) func(index int) ([]byte, bool) {
 // them, for others.
 func (n *Node) SetBuilt(id digest.Sum, built bool) {
 	if p := n.hold.Find(id.Short()); n.fleet.Self.Role == message.Cluster && p != nil && p.Built != built {
+		// If the release came by another way, relays are still sending this one.
+		lazy := built && p.Held.Count() == p.Count
 		p.Built = built
 		if built {
 			n.hold.Discard(p, p.Held)
 		}
-		n.postInventory(built)
+		n.postInventory(lazy)
 	}
 }
 
@@ -69,11 +74,34 @@ func (n *Node) Recheck(id digest.Sum) {
 	}
 }
 
-// dropUnwanted deletes what the ground has recalled from this cluster.
-func (n *Node) dropUnwanted() {
-	for _, p := range n.hold.All() {
-		if len(p.Wanted) == 0 && len(p.Claims) == 0 {
+// lingerTime is about how long a fix takes to run and be reported. Until then, the next release may still be patched from one that it passed.
+const lingerTime = 3 * time.Minute
+
+// dropRecalled deletes what the ground has recalled from this cluster, given the jobs of the last shipment. A patch that another of
+// its app has passed goes only after lingerTime. It reports whether such a one is wanted again, since senders take it for deleted.
+func (n *Node) dropRecalled(old []*fleet.Job) (back bool) {
+	drop := func(p *pieces.Patch) {
+		if len(p.Wanted) == 0 && len(p.Claims) == 0 && !p.Lingers {
 			n.hold.Discard(p, p.Held)
 		}
 	}
+	for _, j := range old {
+		for _, p := range j.Patches {
+			if len(p.Wanted) == 0 && len(p.Held) > 0 && !j.Unasked && len(n.fleet.Self.JobsOf(j.App)) > 0 {
+				p.Lingers = true
+				n.loop.After(lingerTime, func() {
+					p.Lingers = false
+					drop(p)
+					n.postInventory(true)
+				})
+			}
+		}
+	}
+	for _, p := range n.hold.All() {
+		if len(p.Wanted) > 0 {
+			back, p.Lingers = back || p.Lingers, false
+		}
+		drop(p)
+	}
+	return back
 }

@@ -51,7 +51,7 @@ func (n *Node) Progress(to contact.Node, named message.Patch) Progress {
 		doubted = doubted.Or(n.peers[relay.Node].channel.Doubted()[short])
 		if held := relay.Has[short].Or(n.peers[relay.Node].channel.PiecesUnderWay()[short]); len(held) > 0 {
 			unsent = unsent.Minus(held)
-			if len(waiting) > 0 && !n.canOvertake(relay, cluster, cluster.Asked[short]) {
+			if len(waiting) > 0 && !deliversNoSooner(n.fleet, relay, cluster, cluster.Asked[short], n.crowdedArrival(n.peers[to])) {
 				waiting = waiting.Minus(held)
 			}
 		}
@@ -60,11 +60,9 @@ func (n *Node) Progress(to contact.Node, named message.Patch) Progress {
 	return Progress{Lacking: bytes(lacking), Unsent: bytes(unsent), Replaceable: bytes(waiting.Minus(unsent)), Doubted: bytes(unsent.And(doubted))}
 }
 
-// canOvertake reports whether a new patch could reach a cluster as soon as one that a
-// relay holds, and would be worth it. It is false if the relay may have delivered its
-// own since the cluster last spoke: the cluster may then have deleted their base.
-func (n *Node) canOvertake(relay, cluster *fleet.Site, asked *fleet.Asked) bool {
-	fresh := n.crowdedArrival(n.peers[cluster.Node])
+// deliversNoSooner reports whether a new patch that reaches a cluster at some time, which is zero for never, is as soon as one that a
+// relay holds. It is false if the relay may have delivered its own since the cluster last spoke: the cluster may then have deleted their base.
+func deliversNoSooner(f *fleet.Fleet, relay, cluster *fleet.Site, asked *fleet.Asked, fresh time.Time) bool {
 	if fresh.IsZero() {
 		return false
 	}
@@ -73,7 +71,7 @@ func (n *Node) canOvertake(relay, cluster *fleet.Site, asked *fleet.Asked) bool 
 	if asked != nil {
 		since = fleet.Later(since, asked.At)
 	}
-	held, planned := n.fleet.Arrival(relay.Node, cluster.Node, since.Truncate(time.Minute))
+	held, planned := f.Arrival(relay.Node, cluster.Node, since.Truncate(time.Minute))
 	return planned && !held.Before(fresh)
 }
 

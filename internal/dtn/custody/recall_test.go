@@ -26,3 +26,20 @@ func TestARecallOutlivesAChangeOfLeader(t *testing.T) {
 		}
 	}
 }
+
+func TestAClusterKeepsAPatchThatWasPassedForAFewMinutes(t *testing.T) {
+	t.Parallel()
+	for app, lingers := range map[string]bool{"a": true, "b": false} {
+		net := newNetwork(t, ample, []window{{a: 1, b: 10, end: 60}})
+		upgrade := net.patch(20 * mb)
+		net.ship(10, net.job("a", message.Routine, upgrade))
+		net.runUntil(2)
+		net.ship(10, net.job(app, message.Routine, net.patch(1000)))
+		net.runUntil(4)
+		soon, _ := net.nodes[10].Received(upgrade.ID)
+		net.runUntil(6)
+		if late, _ := net.nodes[10].Received(upgrade.ID); soon > 0 != lingers || late > 0 {
+			t.Errorf("behind a patch of %s, it has %d bytes and then %d", app, soon, late)
+		}
+	}
+}

@@ -26,6 +26,8 @@ type Patch struct {
 	Touched uint64
 	// At a cluster: its target is here, or it did not apply.
 	Built, Rejected bool
+	// Lingers is set at a cluster while it keeps the pieces of a patch that was recalled.
+	Lingers bool
 }
 
 func newPatch(id digest.Sum, size int64) *Patch {

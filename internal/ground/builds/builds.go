@@ -68,7 +68,7 @@ type Task struct {
 	Key   string
 	Order depot.Order
 	Work  depot.Work
-	// Optional is set if the patch only saves bytes, since others can do its job. Better is set if it is to replace a hurried one.
+	// Optional is set if others can do its job. It is then made at its order's effort. Better is set if it is to replace a hurried one.
 	Optional, Better bool
 	// ForUrgent is set if a better one would be shipped as urgent, though it is made in idle time.
 	ForUrgent bool
@@ -125,13 +125,13 @@ type Queue[W comparable] struct {
 
 // New returns an empty queue that does not lead.
 func New[W comparable](config Config[W]) *Queue[W] {
+	if config.DecodeCores == nil {
+		config.DecodeCores = func(contact.Node) int { return 0 }
+	}
 	q := &Queue[W]{
 		Config: config, builds: map[string]*Build[W]{}, queued: map[*Build[W]]bool{}, attempts: map[uint64]*attempt[W]{},
 		orders: map[W][]*Build[W]{}, needs: map[W]need{}, hand: hand{},
 		weigher: weigher{config.Links, config.DecodeCores, map[contact.Link]booking{}},
-	}
-	if config.DecodeCores == nil {
-		q.weigher.decodeCores = func(contact.Node) int { return 0 }
 	}
 	for i := range q.replicas {
 		q.replicas[i] = &computer{replica: i}

@@ -89,13 +89,13 @@ func (q *Queue[W]) pressed(queue []waiting[W]) float64 {
 func (q *Queue[W]) choices(t Task, likened bool) (choices []choice) {
 	last := depot.Raw
 	if t.Optional && t.Ahead == 0 || t.Order.Plain || len(t.Order.Repair) > 0 {
-		last = depot.Best
+		last = t.Order.Effort
 	}
 	hoping := !likened && len(t.Order.Others) > 0 && !t.Order.Plain
 	if hoping {
 		t.Order.Related, t.Work.Alike = t.Order.Others, hopedLikeness
 	}
-	for t.Order.Effort = depot.Best; t.Order.Effort <= last; t.Order.Effort++ {
+	for ; t.Order.Effort <= last; t.Order.Effort++ {
 		if len(t.Order.Related) > 0 && t.Order.Effort.Searches() {
 			choices = append(choices, choice{order: t.Order, Estimate: q.Depot.Estimate(t.Order, t.Work), unlikened: hoping})
 		}

@@ -20,6 +20,8 @@ type task struct {
 	born  time.Time
 	// A merged patch stands for several that exist, and a better one for a hurried one.
 	merged, better bool
+	// A swift one is larger than those that it stands for, and quicker to apply.
+	swift bool
 	// forUrgent is as in builds.Task.
 	forUrgent bool
 	// An unasked patch is to be sent ahead. Like a better one, it takes only an idle computer.
@@ -29,8 +31,11 @@ type task struct {
 }
 
 func (t task) key() string {
-	if t.better {
+	switch {
+	case t.better:
 		return keyOf(t.order) + betterSuffix
+	case t.swift:
+		return keyOf(t.order) + swiftSuffix
 	}
 	return keyOf(t.order)
 }

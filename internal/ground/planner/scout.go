@@ -80,6 +80,18 @@ func overtaken(w *planning, k int, e *edge) bool {
 	return e.From != usual.Short() && w.cost(e) > unsentCost(w.taskFor(k, usual).work.Guess)
 }
 
+// startsNextLead reports whether the pair's next release was sent ahead from some other. The ledger knows nothing of that, so its
+// intent may let the base go. But a cluster keeps the release before its latest until another begins, and none can before this one.
+func startsNextLead(w *planning, base digest.Short) bool {
+	for _, e := range w.pair.ahead {
+		other := func(i Intent) bool { return i.Open && i.Release.Short() != e.Patch.Target }
+		if k, intended := w.first[e.Patch.Target]; intended && e.From == base && !slices.ContainsFunc(w.pair.Intents[:k], other) {
+			return w.progress(e).Unsent < e.Patch.Size
+		}
+	}
+	return false
+}
+
 // noteEarly counts what the path has taken over.
 func (s *scout) noteEarly() {
 	if len(s.path) == 0 {

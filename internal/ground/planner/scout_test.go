@@ -172,3 +172,20 @@ func TestWhatADeployRecallsDoesNotCountAgainstLaterBuilds(t *testing.T) {
 	r.name("q")
 	r.mustSend(t, "b>q")
 }
+
+func TestABuildThatHasLeftServesItsDeployFromTheReleaseBefore(t *testing.T) {
+	for intents, want := range map[string]string{"c:routine": "routine [a>c]", "d:routine! c:routine": "routine [b>d] routine [d>c]"} {
+		r := newAheadRig(t)
+		r.sizes["b>c"], r.sizes["b>d"], r.sizes["d>c"] = 13*mb, mb, 13*mb
+		r.name("c")
+		r.atRelay("a>c")
+		r.ship(r.demand(11, "a b", ""))
+		deployed := r.demand(11, "a b", intents)
+		deployed.Keep = deployed.Keep[1:]
+		r.planner.Set(deployed)
+		r.name()
+		if got := r.shipped(11); got != want {
+			t.Errorf("for %s, shipped %q", intents, got)
+		}
+	}
+}

@@ -1,13 +1,11 @@
 package sim_test
 
 import (
-	"fmt"
 	"math"
 	"testing"
 
 	"lodestar/internal/lab/scenario"
 	"lodestar/internal/lab/sim"
-	"lodestar/internal/platform/knownbug"
 	"lodestar/internal/protocol/message"
 )
 
@@ -93,15 +91,12 @@ func TestTwoFixesInARowAreForecastBeforeEitherHasItsPatch(t *testing.T) {
 	}
 }
 
-func TestKnownBugAReleaseBuiltOnAPassedUpgradeUsesWhatHasCrossed(t *testing.T) {
+func TestAReleaseBuiltOnAPassedUpgradeUsesWhatHasCrossed(t *testing.T) {
 	t.Parallel()
 	outcome := playOverOpenLink(t, `{at: 1m, operator: o, op: deploy, app: web, version: 1, change: 0.5, clusters: [a]}
 {at: 20m, operator: o, op: deploy, app: web, version: 2, change: 0.0001, clusters: [a], builtOn: 0}
 {at: 1205s, operator: o, op: deploy, app: web, version: 3, change: 0.0001, clusters: [a], builtOn: 1}`)
-	knownbug.Shows(t, func() error {
-		if outcome.Traffic.Arrived > 220e6 {
-			return fmt.Errorf("%d bytes crossed, for a change of 200 MB", outcome.Traffic.Arrived)
-		}
-		return nil
-	})
+	if outcome.Traffic.Arrived > 220e6 {
+		t.Errorf("%d bytes crossed, for a change of 200 MB", outcome.Traffic.Arrived)
+	}
 }

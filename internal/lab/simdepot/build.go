@@ -9,6 +9,7 @@ import (
 	"lodestar/internal/content/depot"
 	"lodestar/internal/content/depot/cost"
 	"lodestar/internal/content/digest"
+	"lodestar/internal/lab/scenario"
 	"lodestar/internal/lab/world"
 )
 
@@ -103,7 +104,11 @@ func (j *job) store(p *patch) {
 }
 
 func (j *job) succeed(p *patch) {
-	j.end(depot.Built{Patch: p.Patch, Hurried: p.hurried, CheckerFault: j.fault}, nil)
+	built := depot.Built{Patch: p.Patch, Hurried: p.hurried, CheckerFault: j.fault}
+	if p.target.kind == scenario.Binary {
+		built.Largest = []depot.Cost{{Path: p.target.app, Bytes: p.Size}}
+	}
+	j.end(built, nil)
 }
 
 // keep stores a patch or a part, or else ends the job.

@@ -1,0 +1,21 @@
+# Which pieces idle time repeats
+
+**Problem.** On `ack-loss` the links carried 1.5 times the bytes needed. We took that for the lost acknowledgements.
+
+**The trace** marked each piece with why it was sent. In one draw, 29% of all bytes were spare copies that the relay had already, all on the trunk of 22 minutes. Only 3% were repeats at the odds of an overdue answer. The rest went at odds under 0.1, most under 0.03: third and later copies within one contact, and pieces that the relay had listed hours before. The least odds, 0.004, were tested before the factors for a patch that is early or should have been delivered, so some went at 0.001. Size played no part, and a few large jobs had most of the bytes.
+
+**The rule.** On a long link, a repeat must have odds of 0.003 for each second that its job takes on the link, over the job's worth. So a small patch is repeated as often as before. A piece that could save a window is still tried once more in each contact, however large its job is. The bar falls to nothing as routes fail.
+
+These are the draws that it was chosen on, as link bytes and mean lateness over those without a bar. A mean moves by 3% from chance alone, and by more in `storm`.
+
+| Option | `ack-loss`, 4 draws | `storm`, 6 draws |
+|---|---|---|
+| A bar of 0.0007, for all that is not overdue (8 draws) | 0.88, 0.99 | |
+| Of 0.003; of 0.002 in `storm` | 0.83, 1.03 | 0.91, 1.11 |
+| Of 0.002, falling as routes fail | 0.84, 1.03 | 0.92, 1.13 |
+| And one try in each later contact | 0.87, 1.03 | 0.92, 1.08 |
+| **Of 0.003, on long links only, and with one repeat in the first contact too** | 0.88, 1.02 | |
+
+The two draws of `storm` that lost most were read. Neither late group had gone without a repeat that it had before: the runs had parted earlier.
+
+**What failed.** All but the last row lost a window in `TestIdleTimeRepeatsALargePatchOnALongLink`, where a link opens four minutes late. That costs hours, and idle time on a free link costs nothing, so the one repeat stays. None of those rows was committed.
