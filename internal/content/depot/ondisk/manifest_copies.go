@@ -1,6 +1,7 @@
 package ondisk
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 
@@ -23,8 +24,9 @@ func (c manifestCopies) keep(id digest.Sum) {
 	if data, err := os.ReadFile(path); err == nil && digest.Of(data) == id {
 		return
 	}
-	if m, err := c.depot.store.Manifest(id); err == nil && os.MkdirAll(c.path(""), 0o700) == nil {
-		_ = os.WriteFile(path, m.Encode(), 0o600)
+	m, err := c.depot.store.Manifest(id)
+	if err == nil && errors.Join(os.MkdirAll(c.path(""), 0o700), os.WriteFile(path, m.Encode(), 0o600)) != nil {
+		_ = os.Remove(path) // a part is of no use
 	}
 }
 
