@@ -140,7 +140,8 @@ func New(config Config) (*Agent, error) {
 	a.started, a.incarnation, a.recorder = a.loop.Elapsed(), a.draw(), recorder.Open(a.loop, cmp.Or(config.Logbook, config.KV))
 	a.outbox = outbox.NewMachine(outbox.MachineConfig{
 		Loop: a.loop, KV: config.KV, Net: config.Net, Machine: config.Machine, Store: config.Crates, Folders: config.Boxes,
-		Ignores: func(controller lan.Peer) bool { return keeper.HidesFrom(a.keeper, controller) },
+		MakeRoom: func() { dropSpares(a) },
+		Ignores:  func(controller lan.Peer) bool { return keeper.HidesFrom(a.keeper, controller) },
 	})
 	var err error
 	config.KV.Scan(slotPrefix, func(key string, value []byte) bool {

@@ -33,11 +33,7 @@ func hurry(s *slot, p *preparation) {
 // before the good one. Other apps' are there for their rollbacks, so only urgent work takes those. The controllers still have them.
 func makeRoom(s *slot, p *preparation) {
 	a, urgent := s.agent, isUrgent(s, p)
-	for _, name := range slices.Sorted(maps.Keys(a.config.Runtimes)) {
-		if recycler, ok := as[Recycler](a.config.Runtimes[name]); ok {
-			recycler.DropSpares()
-		}
-	}
+	dropSpares(a)
 	for _, other := range a.sorted() {
 		if (urgent || other == s) && (!other.Previous.IsZero() || len(other.PreviousUsed) > 0) {
 			other.Previous, other.PreviousUsed, other.edited = digest.Sum{}, nil, true
@@ -49,6 +45,14 @@ func makeRoom(s *slot, p *preparation) {
 		}
 	}
 	p.madeRoom = true
+}
+
+func dropSpares(a *Agent) {
+	for _, name := range slices.Sorted(maps.Keys(a.config.Runtimes)) {
+		if recycler, ok := as[Recycler](a.config.Runtimes[name]); ok {
+			recycler.DropSpares()
+		}
+	}
 }
 
 // isOnlyFetched reports whether a slot has fetched a release, or is doing so, that nothing else of it needs.

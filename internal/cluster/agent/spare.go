@@ -15,7 +15,7 @@ type Recycler interface {
 	Recycle(app string, spare, next digest.Sum) (taken bool)
 	// KeepSpare says what an app's spare tree is to be, at each change. It comes before the Retain that follows from the same.
 	KeepSpare(app string, spare Spare)
-	// DropSpares gives the room of all spare trees to a release that lacks it.
+	// DropSpares gives the room of all spare trees to a release or an outbox that lacks it.
 	DropSpares()
 }
 

@@ -116,7 +116,7 @@ func (d *Dock) copyHere(c *held) {
 		return
 	}
 	if c.Bytes > d.spareDisk() {
-		d.review.Within(loop.Wall(d.loop, retryAfter))
+		awaitRoom(d)
 		return
 	}
 	d.copying[id] = true

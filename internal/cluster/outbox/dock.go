@@ -91,6 +91,7 @@ type Dock struct {
 	status  []message.BoxStatus
 	// sweep is a late review, since the depot spares a patch that is new.
 	review, sweep *loop.Alarm
+	nextRoomAsk   time.Duration
 }
 
 type session struct {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"syscall"
 	"time"
 
 	"lodestar/internal/content/crate"
@@ -43,6 +44,8 @@ type MachineConfig struct {
 	Store   Store
 	// Folders is nil where apps have none.
 	Folders Folders
+	// MakeRoom, if set, deletes what the machine keeps only to save time.
+	MakeRoom func()
 	// Ignores, if set, is true of a controller whose orders do not count.
 	Ignores func(lan.Peer) bool
 }
@@ -93,6 +96,9 @@ type terms struct {
 
 // NewMachine starts one. Call it on the loop.
 func NewMachine(config MachineConfig) *Machine {
+	if config.MakeRoom == nil {
+		config.MakeRoom = func() {}
+	}
 	m := &Machine{
 		config: config, loop: config.Loop, folders: map[message.Box]*folder{}, steps: map[digest.Sum]order{},
 		working: map[digest.Sum]bool{}, removed: map[digest.Sum]bool{}, reading: map[digest.Sum]int{},
@@ -279,6 +285,9 @@ func (m *Machine) pack(g grant) {
 		g.Bytes, small = min(g.Bytes, first), true
 	}
 	m.config.Folders.Pack(Packing{Label: label, Most: g.Bytes, After: f.Order}, func(id digest.Sum, err error) {
+		if errors.Is(err, syscall.ENOSPC) {
+			m.config.MakeRoom()
+		}
 		if err != nil {
 			m.packed(f, label, err)
 			return
@@ -373,6 +382,8 @@ func (m *Machine) Receive(peer lan.Peer, data []byte) {
 	case peer.Machine, m.config.Ignores != nil && m.config.Ignores(peer):
 	case err != nil:
 		m.loop.Log().Warn("dropping a message about the outbox", "from", peer, "error", err)
+	case o.MakeRoom:
+		m.config.MakeRoom()
 	case !m.stock.loaded: // it tells all once it is
 	case o.Tell:
 		m.tellAll(peer.Index)

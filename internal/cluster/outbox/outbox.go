@@ -139,6 +139,8 @@ type order struct {
 	Step  step       `cbor:"11,keyasint,omitempty"`
 	Crate digest.Sum `cbor:"12,keyasint,omitzero"`
 	Place int        `cbor:"13,keyasint,omitempty"`
+	// MakeRoom may come from any controller, which is short of disk and may share that with the machine.
+	MakeRoom bool `cbor:"1500,keyasint,omitempty"`
 }
 
 type grant struct {

@@ -47,6 +47,24 @@ func (d *Dock) spareDisk() int64 {
 	return room.Free - min(room.Size/10, leastFree)
 }
 
+// roomAskGap is the wall time between a controller's requests for room.
+const roomAskGap = time.Minute
+
+// awaitRoom looks again soon, since nothing tells of a disk that has room again. It asks every
+// machine for what that can spare, since a controller does not know which are on its computer.
+func awaitRoom(d *Dock) {
+	d.review.Within(loop.Wall(d.loop, retryAfter))
+	if d.loop.Elapsed() < d.nextRoomAsk {
+		return
+	}
+	d.nextRoomAsk = d.loop.Elapsed() + loop.Wall(d.loop, roomAskGap)
+	for _, peer := range d.peers() {
+		if peer.Machine {
+			d.order(peer.Index, order{MakeRoom: true})
+		}
+	}
+}
+
 // grant answers the asks that there is room for. It returns what is wrong with the others.
 func (d *Dock) grant() map[message.Box]message.BoxStatus {
 	used, count, free := map[message.Box]int64{}, map[message.Box]int{}, d.spareDisk()/2 // a patch may be as large again
@@ -82,7 +100,7 @@ func (d *Dock) grant() map[message.Box]message.BoxStatus {
 				status.Refused += a.Found.Files
 			case a.Found.First > free:
 				status.Refused, status.Problem = status.Refused+a.Found.Files, "the leading controller is short of disk"
-				d.review.Within(loop.Wall(d.loop, retryAfter)) // nothing tells of a disk that has room again
+				awaitRoom(d)
 			default:
 				b, now := d.boxes[a.Box], d.config.Link.Now()
 				b.order = max(b.order+1, d.config.Remembered(a.Box)+1, now.UnixMilli())

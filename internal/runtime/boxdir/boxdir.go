@@ -145,7 +145,7 @@ func (d Dir) Pack(order outbox.Packing, done func(digest.Sum, error)) {
 			}
 			// Filling the disk in vain would harm the machine's apps, at each try.
 			if room := crates.Room(); next.size > room.Free-room.Reserve(0) {
-				err = cmp.Or(err, fmt.Errorf("a copy of %q needs %s, and the disk has %s free", next.name, units.Size(next.size), units.Size(room.Free)))
+				err = cmp.Or(err, fmt.Errorf("a copy of %q needs %s, and the disk has %s free: %w", next.name, units.Size(next.size), units.Size(room.Free), unix.ENOSPC))
 			} else if file, failure := add(ctx, next, sink); failure != nil {
 				err = cmp.Or(err, fmt.Errorf("%q: %w", next.name, failure))
 			} else {

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"syscall"
 	"time"
+
+	"lodestar/internal/platform/disk/files"
 )
 
 // room is what apps may still write to a disk, and that with what is used. Some file systems count no inodes.
@@ -35,9 +37,12 @@ func (r room) isShort() bool { return r.free < r.margin() || r.freeInodes < r.in
 
 var errNoRoom = errors.New("the disk has too little room")
 
-// admit asks for a quarter more than the margin, so that a spare is not made only to be dropped.
-func (r room) admit(bytes int64) error {
-	r.free, r.freeInodes = r.free-bytes-r.margin()/4, r.freeInodes-r.inodes/freeShare/4
+// admit asks for a quarter more than the margin, so that a spare is not made only to be dropped. Each inode may take a block besides.
+func (r room) admit(bytes, inodes int64) error {
+	r.free -= bytes + inodes*files.Block + r.margin()/4
+	if r.inodes > 0 {
+		r.freeInodes -= inodes + r.inodes/freeShare/4
+	}
 	if r.isShort() {
 		return errNoRoom
 	}

@@ -22,8 +22,8 @@ import (
 type Copier interface {
 	// Hold keeps a release in the depot, until it is let go.
 	Hold(id digest.Sum) (letGo func())
-	// Worth reports whether a spare of a release would save time.
-	Worth(id digest.Sum) bool
+	// Worth reports whether a spare of a release would save time, and how many inodes it would take.
+	Worth(id digest.Sum) (inodes int64, worth bool)
 	// Prune turns a spare into one of another release, and takes no room.
 	Prune(spare release.Laid, to digest.Sum) error
 	// Fill writes what a spare lacks, if admit allows so many bytes, in time that no other work wants.
@@ -139,11 +139,12 @@ func (s *spares) step(app string) {
 var errNoUse = errors.New("a spare tree would save no time")
 
 // judge says whether there should be a spare of a release. It is called off the loop.
-func (s *spares) judge(id digest.Sum) error {
-	if !s.copier.Worth(id) {
-		return errNoUse
+func (s *spares) judge(id digest.Sum) (inodes int64, err error) {
+	inodes, worth := s.copier.Worth(id)
+	if !worth {
+		return 0, errNoUse
 	}
-	return s.room().admit(0)
+	return inodes, s.room().admit(0, inodes)
 }
 
 func (s *spares) prune(app string, at *spare, to digest.Sum) {
@@ -151,7 +152,7 @@ func (s *spares) prune(app string, at *spare, to digest.Sum) {
 	at.to, at.whole = to, false
 	s.begin(app, at, func(context.Context) error {
 		defer func() { letGo() }()
-		if err := s.judge(to); err != nil {
+		if _, err := s.judge(to); err != nil {
 			return err
 		}
 		if err := s.copier.Prune(at.Laid, to); err != nil {
@@ -175,10 +176,11 @@ func (s *spares) fill(app string, id digest.Sum) {
 	}
 	s.filling = true
 	s.begin(app, at, func(ctx context.Context) error {
-		if err := s.judge(id); err != nil {
+		inodes, err := s.judge(id)
+		if err != nil {
 			return err
 		}
-		return s.copier.Fill(ctx, at.Laid, own, func(bytes int64) error { return s.room().admit(bytes) })
+		return s.copier.Fill(ctx, at.Laid, own, func(bytes int64) error { return s.room().admit(bytes, inodes) })
 	}, func(err error) {
 		s.filling = false
 		if err == nil {

@@ -61,7 +61,7 @@ func (y *yard) Hold(digest.Sum) func() {
 	return func() { y.held.Add(-1) }
 }
 
-func (y *yard) Worth(digest.Sum) bool { return true }
+func (y *yard) Worth(digest.Sum) (int64, bool) { return 1000, true }
 
 func (y *yard) Prune(spare release.Laid, to digest.Sum) error {
 	y.note("prune %d to %d", spare.Release[0], to[0])
@@ -201,4 +201,15 @@ func TestASpareOutlastsItsAgentIfTheNextWantsIt(t *testing.T) {
 	dir = t.TempDir()
 	installedYard(t, dir)
 	newYard(t, dir).expect(0)
+}
+
+func TestNoSpareIsBegunThatWouldTakeTheLastInodes(t *testing.T) {
+	y := newYard(t, t.TempDir())
+	y.spares.room = func() room { return room{free: plenty, size: plenty, freeInodes: 1100, inodes: 3000} }
+	y.layOut(0, 0, 1)
+	y.settle(0, 1)
+	y.Await(func() bool { return y.spares.declined["web"] || y.spares.isStocked("web") })
+	if y.spares.isStocked("web") {
+		t.Error("it was made")
+	}
 }

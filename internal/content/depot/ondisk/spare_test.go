@@ -61,7 +61,7 @@ func TestASpareIsFilledOnlyWhileTheDepotHasNoOtherWork(t *testing.T) {
 	m, err := release.New([]release.Entry{{Path: "file", Mode: 0o644, Chunks: chunks}})
 	ok(t, errors.Join(err, agent.commit(m)))
 	spares, spare := SparesOf(agent.Depot), release.Laid{Release: m.ID(), Dir: top + "/spare"}
-	if spares.Worth(m.ID()) {
+	if _, worth := spares.Worth(m.ID()); worth {
 		t.Error("four bytes are worth a spare")
 	}
 	_, end := agent.work(t.Context(), 1)

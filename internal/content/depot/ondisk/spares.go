@@ -32,11 +32,11 @@ func (s Spares) Hold(id digest.Sum) (letGo func()) {
 // A release is written in a moment if its files, at a block each besides their bytes, take less than worthSparing.
 const worthSparing = 16 << 20
 
-// Worth reports whether a spare of a release would save time.
-func (s Spares) Worth(id digest.Sum) bool {
+// Worth reports whether a spare of a release would save time, and how many inodes it would take.
+func (s Spares) Worth(id digest.Sum) (inodes int64, worth bool) {
 	m, err := s.depot.asInstalled(id)
 	if err != nil {
-		return false
+		return 0, false
 	}
 	var size int64
 	for _, entry := range m.Entries() {
@@ -44,7 +44,7 @@ func (s Spares) Worth(id digest.Sum) bool {
 			size += entry.Size() + files.Block
 		}
 	}
-	return size >= worthSparing
+	return int64(len(m.Entries())), size >= worthSparing
 }
 
 // Prune turns a spare into one of another release.
