@@ -308,6 +308,19 @@ func TestAnIntentThatOvertakesTheWordOfGoingBackRunsNoHookAgain(t *testing.T) {
 	}
 }
 
+// A site that is founded again from a copy of its ticket is the same as one that is put back to its first day.
+func TestASiteThatIsBehindAHooksReportRunsItOnlyOnTheGroundsWord(t *testing.T) {
+	t.Parallel()
+	for ahead, want := range map[uint64]int{0: 1, 50: 0} {
+		s, hooked := newSite(t, 1, 3), intent(1, "a")
+		s.Run(time.Minute)
+		hooked.Spec.Hooks.BeforeRollout, hooked.Reported = []string{"./migrate"}, [2]uint64{s.report.Epoch, s.report.Index + ahead}
+		s.deploy(hooked)
+		s.Run(time.Hour)
+		equal(t, fmt.Sprint("the runs of the hook, if the ground's report is ahead by ", ahead), len(s.hooks), want)
+	}
+}
+
 func TestAnOldCopyOfAnIntentBringsBackNoLiftedHoldAfterATakeover(t *testing.T) {
 	t.Parallel()
 	s := smallSite(t, 2, 2)

@@ -320,6 +320,10 @@ func (c *Controller) receiveIntent(intent message.Intent, done func()) {
 		intent.WentBack = 0
 		c.office.HearFromGround(known.Position{Epoch: epoch}, true)
 	}
+	if at := intent.Reported; at[0] != 0 {
+		intent.Reported = [2]uint64{}
+		c.office.HearFromGround(known.Position{Epoch: at[0], Index: at[1]}, false)
+	}
 	c.takeCalendar(intent.Calendar, func() {
 		c.office.TakeHolds(intent.Held, func() {
 			c.takeDumps(intent, func() {

@@ -1,11 +1,13 @@
 package cluster
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"lodestar/internal/platform/lan"
 	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
 )
 
 // takeOverUnder has the second computer take over an hour from now, under a wrong clock that is then set right.
@@ -121,6 +123,34 @@ func TestARunThatFellDueWhileEveryDiskWasLostIsNamed(t *testing.T) {
 		equal(t, "the runs", len(s.runs), 0)
 		s.Run(24 * time.Hour)
 		equal(t, "the runs a day later", len(s.runs), 1)
+	}
+}
+
+func TestNoRunStartsBesideOneOfWhichTheSiteHasLostItsRecord(t *testing.T) {
+	t.Parallel()
+	for name, end := range map[string]func(*rig, *fakeRuntime){
+		"it returns":    func(_ *rig, m *fakeRuntime) { m.Host.Start() },
+		"it is retired": func(s *rig, m *fakeRuntime) { s.assign(message.Retire, m.index) },
+	} {
+		s, in := newSite(t, 1, 3), job(1, everyTenMinutes, "HOOK=slow")
+		in.Spec.Timeout = spec.Duration(time.Minute)
+		s.deploy(in)
+		m := s.busyMachine()
+		m.Kill()
+		for _, other := range s.members {
+			if other.Host != m.Host {
+				other.wipe()
+				other.Start()
+			}
+		}
+		s.answer(message.Floor{Generation: 1, Reported: 1, Settled: 1})
+		s.deploy(in)
+		s.Run(time.Hour)
+		equal(t, "the runs, and whether it is stuck", fmt.Sprint(len(s.runs), s.status().Stuck), "1 true")
+		contains(t, s.status().Note, "has lost its record, and machine")
+		end(s, m)
+		s.Run(11 * time.Minute)
+		equal(t, "that it runs again once "+name, len(s.runs) > 1, true)
 	}
 }
 

@@ -38,7 +38,7 @@ func (c *Controller) view(a *tracked) *place.View {
 	c.clock.Now = c.loop.Elapsed()
 	return &place.View{App: &a.App, Clock: &c.clock, Site: place.Site{
 		Machines: c.machines, Size: c.size, Apps: c.placed,
-		Controls: site.Controls, InDoubt: site.Doubt.Open(), Level: levelOfApps(c),
+		Controls: site.Controls, InDoubt: site.Doubt.Open(), Rebuilt: site.Declared * uint64(oneIf(!site.Declaration.ByHand)), Level: levelOfApps(c),
 	}}
 }
 
@@ -74,7 +74,7 @@ func (c *Controller) pursue(a *tracked) {
 	plan := c.planWithHomes(a)
 	c.wakeAt(plan.WakeAt)
 	awaitsClock := plan.Runner != nil && c.repeatedTimes(a, plan.Job) != ""
-	c.noteStuck(a, plan.Reason.Stuck || awaitsClock || r.Phase == app.Rolling && c.juryOf(a).awaited().Stuck)
+	c.noteStuck(a, plan.Reason.Stuck || awaitsClock || v.AwaitedRun() != "" || r.Phase == app.Rolling && c.juryOf(a).awaited().Stuck)
 	switch {
 	case a.committing:
 		return

@@ -37,3 +37,19 @@ func TestAHotfixDoesNotBeginOnAReleaseThatItWouldBreak(t *testing.T) {
 		equal(t, "what runs after a hotfix with the box "+boxes, s.instances(web)[0].Generation, want)
 	}
 }
+
+func TestAHotfixMovesNoStoreOfAReleaseThatTheGroundHasNotChecked(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		checked, store string
+		want           uint64
+	}{{"b", "18", 1}, {"b", "17", 2}, {"a", "18", 2}} {
+		s, first, fix := newSite(t, 1, 3), intent(1, "a", "STORE=$(LODESTAR_DATA)/17"), intent(2, c.checked, "MODE=shut", "STORE=$(LODESTAR_DATA)/"+c.store)
+		first.Spec.Stateful, fix.Spec.Stateful = true, true
+		fix.Release, fix.LastGood, fix.Hotfix = digest.Sum{}, true, &message.Hotfix{Replaces: []digest.Short{fix.Release.Short()}}
+		s.install(first)
+		s.send(fix)
+		s.Run(time.Hour)
+		equal(t, "what runs after a hotfix that was checked on "+c.checked+", with the store "+c.store, s.instances(web)[0].Generation, c.want)
+	}
+}

@@ -575,6 +575,8 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A site that is reinstalled from 3.0 still loads a dump over live data](a-spec-on-its-way-reaches-a-reinstalled-site.md)
 
 ## Jobs and hooks
+- [A scheduled run started beside one of which the site had lost its record](run-starts-beside-a-forgotten-one.md)
+- [A hook ran twice after a join from a copy of the ticket](hook-runs-twice-after-a-copied-ticket.md)
 - [By default, a paused machine woke with its run beside the next](paused-machine-makes-two-runs.md)
 - [A job's first scheduled run could be lost](first-scheduled-run-is-lost.md)
 - [A generation began while a scheduled run was open](generation-under-an-open-run.md)

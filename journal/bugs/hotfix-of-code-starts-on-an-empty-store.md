@@ -8,6 +8,8 @@
 
 **Fix.** One rule, for both forms, over each setting's paths before, during and after the hotfix, with the images' variables beneath the file's. The table for it showed five more losses: a move within one volume (`/pg/17` to `/pg/18`), a renamed variable, one that passes into the new image, a second setting that masked the first, and a move within the data directory. The first generation no longer lists a volume that every running image declares.
 
-**Cost.** Beside new code, a hotfix that only renames a log in a volume is refused too, since nothing tells a log from a store. A store that moves with no setting or variable at all is still not seen.
+**Then** a tester lost rows three more ways: by a setting that was new, by one that was dropped for the new code's default, and on a cluster that had reverted unheard. The rule is now that no setting may gain, change or lose a path in the app's data. The intent names the releases that the ground has checked, in a field that 4.0 keeps and ignores there, and the cluster repeats the check on any other (`TestAHotfixMovesNoStoreOfAReleaseThatTheGroundHasNotChecked`).
+
+**Cost.** Beside new code, a hotfix that names a new cache in the data is refused too, since nothing tells that from a store. On a container's release that the ground had not heard of, any changed path keeps the first generation from beginning. A store that moves with no setting or variable at all is still not seen.
 
 **Tests.** `TestAHotfixMayNotSendTheOldImageToAnotherStore` and `TestAClusterTakesAHotfixThatListsAVolumeOfTheRunningImage`.

@@ -68,7 +68,7 @@ func (d *Dock) Recall(wanted []message.CrateMark) {
 
 // lead is for each change of the lead, which withdraws the waybill.
 func (r *recaller) lead() {
-	r.asked, r.filled = false, nil
+	r.asked = false
 	if r.store != nil && len(r.wanted)+len(r.patches()) > 0 {
 		r.progress()
 	}

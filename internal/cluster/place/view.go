@@ -42,6 +42,8 @@ type Site struct {
 	Controls known.Controls
 	// InDoubt is set while keepers that the crew gave up may know of more than the others do.
 	InDoubt bool
+	// Rebuilt is the last declaration, or 0 if the crew made that, and so said that the silent keepers are gone.
+	Rebuilt uint64
 	// Level is the least that an agent needs in order to read a spec.
 	Level level.Level
 	// Apps has every app, since they compete for ports and for the emptiest machines.

@@ -79,7 +79,9 @@ func TestRequestsForDetailOutlastEachOtherAndTheGroundsLeaders(t *testing.T) {
 	if r.Run(time.Minute); fmt.Sprint(r.posted) != first {
 		t.Errorf("the first leader asked for %s, and the next for %v", first, r.posted)
 	}
+	r.binders[0].Lead(false)
 	r.links[0].onWanted(message.Notice{Body: wire.Encode(r.posted)}, func() {})
+	r.binders[0].Lead(true)
 	r.Run(time.Minute)
 	if first, between, second := len(r.plotted("app0", 1, 2)), len(r.plotted("app0", 2, 3)), len(r.plotted("app0", 3, 4)); first != 60 || between > 22 || second != 60 {
 		t.Errorf("the ground has %d, %d and %d samples of those hours", first, between, second)

@@ -248,6 +248,9 @@ func (l *Ledger) hotfixStep(pair *Pair, submit Submit, generation Generation) St
 		if !submission.BreakFreeze { // that deploy may be waiting for the freeze
 			hotfix.Awaits = AwaitedByHotfix(pair, second)
 		}
+		if running, known := l.reportedRunning(pair); known && submission.Action == api.Deploy && submission.Spec.Stateful {
+			hotfix.Replaces = []digest.Short{running.Release.Short(), second.Release.Short()}
+		}
 		return Step{LastGood: true, Hotfix: hotfix}
 	}
 	measure := submit.measureOf(fix)

@@ -71,7 +71,9 @@ func (l *Ledger) LostGood(pair *Pair) (Step, bool) {
 func (l *Ledger) Offered(pair *Pair) []*Step {
 	steps := pair.Unsent()
 	if !pair.site.RelayOrGround {
-		return slices.DeleteFunc(steps, func(s *Step) bool { return l.MayBeWithdrawn(pair, *s) })
+		return slices.DeleteFunc(steps, func(s *Step) bool {
+			return l.MayBeWithdrawn(pair, *s) || awaitsNumber(l, pair, *s)
+		})
 	}
 	steps = slices.DeleteFunc(steps, func(s *Step) bool { return s.Outcome.State == message.Failed || s.LastGood && s.Settled() })
 	if good, lost := l.LostGood(pair); lost && len(steps) == 0 && !pair.Confirmed(good) {

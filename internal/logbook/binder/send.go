@@ -249,14 +249,18 @@ func (b *Binder) extent(state shelf.State) logbook.Extent {
 func (b *Binder) receiveWanted(notice message.Notice, done func()) {
 	done()
 	wanted, err := wire.Decode[logbook.Wanted](notice.Body)
-	if err != nil || !b.leading {
+	if err != nil {
 		return
 	}
+	// A node hands over what it has stored as soon as it is activated, which may be before Lead.
 	for _, earlier := range wanted.Earlier {
 		b.detail.ask(earlier)
 	}
 	if wanted.Detail.To != 0 {
 		b.detail.ask(wanted.Detail)
+	}
+	if !b.leading {
+		return
 	}
 	for _, pages := range wanted.Pages {
 		if state := b.shelf.State(pages.Stream); len(state.Held) > 0 {

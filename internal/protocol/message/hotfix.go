@@ -12,6 +12,7 @@ type Hotfix struct {
 	// Undone lists the generations that a rollback has taken back. Their versions will not do.
 	Undone []uint64 `cbor:"1,keyasint,omitempty"`
 	// Replaces lists the releases that the intent's own may replace: the one that it was built on, and then older ones.
+	// A hotfix of settings has those on which its data is known to stay where it is.
 	Replaces []digest.Short `cbor:"2,keyasint,omitempty"`
 	// Awaits is an earlier urgent deploy that is on its way, or 0. The hotfix would keep its code out until the second generation, so it lets that begin first.
 	Awaits uint64 `cbor:"1500,keyasint,omitempty"`

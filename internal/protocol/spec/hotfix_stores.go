@@ -1,6 +1,7 @@
 package spec
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"path"
@@ -26,30 +27,37 @@ type Images struct {
 	FirstIsNext bool
 }
 
+// Unseen stands for a container's image that cannot be read, and so may have a volume anywhere.
+var Unseen = Image{Volumes: []string{""}}
+
 // CheckStores says why a stateful app's hotfix might keep its data elsewhere than the old release did.
+// Nothing says which setting is the store's, so beside new code, none may gain, change or lose a path in the app's data.
 func CheckStores(a, old App, images Images) error {
 	spliced, _ := a.Onto(old)
 	// An earlier image's volumes stay mounted.
 	had, next := storesOf(old, images.Old), storesOf(a, images.Next)
 	kept := slices.Concat(storesOf(spliced, images.First), images.Old.Volumes)
 	all := slices.Concat(had, kept, next)
-	before, during, after := placesOf(old, images.Old, all), placesOf(spliced, images.Old, all), placesOf(a, images.Next, all)
+	before, during := placesOf(old, images.Old, all), placesOf(spliced, images.Old, all)
 	if err := checkGained(before, during, next, kept); err != nil || images.FirstIsNext {
 		return err
 	}
-	for _, was := range before {
-		if slices.Contains(during, was) || !liesIn(was.path, had) {
-			continue
+	for _, now := range during {
+		switch was := slices.IndexFunc(before, func(was place) bool { return was.field == now.field && !slices.Contains(during, was) }); {
+		case slices.Contains(before, now), !now.mayBeStore(had):
+		case was >= 0:
+			return fmt.Errorf("%s moves from %s to %s, and that release may have its data at the first", now.field, before[was].path, now.path)
+		case slices.ContainsFunc(before, func(was place) bool { return was.path == now.path }):
+		case slices.Contains(images.Old.Volumes, now.path) && !slices.Contains(images.Next.Volumes, now.path): // it keeps the next image to the old volume
+		default:
+			return fmt.Errorf("%s is new, and may send that release to %s for data that it has elsewhere", now.field, now.path)
 		}
-		moved := slices.IndexFunc(during, func(now place) bool { return now.field == was.field && !slices.Contains(before, now) })
-		takenOver := slices.ContainsFunc(after, func(then place) bool {
-			return !slices.Contains(before, then) && (then.field == was.field || then.path == was.path) || then == was
-		})
-		switch {
-		case moved >= 0 && !liesIn(during[moved].path, had) && liesIn(during[moved].path, images.First.Volumes): // the fix was made for it
-		case moved >= 0:
-			return fmt.Errorf("%s moves from %s, where that release may have its data, to %s", was.field, was.path, during[moved].path)
-		case takenOver || !liesIn(was.path, next):
+	}
+	for _, was := range before {
+		isMadeFor := func(now place) bool {
+			return now.field == was.field && !liesIn(now.path, had) && liesIn(now.path, images.First.Volumes)
+		}
+		if !slices.Contains(during, was) && was.mayBeStore(had) && !slices.ContainsFunc(during, isMadeFor) {
 			return fmt.Errorf("its %s names %s, where it may have its data, and the file's does not", was.field, was.path)
 		}
 	}
@@ -81,6 +89,10 @@ func storesOf(a App, image Image) []string {
 // place is a path that a setting names.
 type place struct{ field, path string }
 
+func (p place) mayBeStore(stores []string) bool {
+	return liesIn(p.path, stores) && !slices.Contains([]string{".log", ".pid", ".sock", ".lock"}, path.Ext(p.path))
+}
+
 // placesOf finds the paths within some directories that an app's settings name, or its image's variables do.
 // ContainerData stands for the data directory of any runtime.
 func placesOf(a App, image Image, dirs []string) (places []place) {
@@ -89,7 +101,7 @@ func placesOf(a App, image Image, dirs []string) (places []place) {
 	maps.Copy(env, a.Env)
 	a.Env = env
 	for _, dir := range slices.Compact(slices.Sorted(slices.Values(dirs))) {
-		within := regexp.MustCompile(`(^|:/|[^\w.-])(` + regexp.QuoteMeta(dir) + `[^\s"',;:?&)]*)`)
+		within := regexp.MustCompile(`(^|:/|[^\w.-])(` + regexp.QuoteMeta(cmp.Or(dir, "/")) + `[^\s"',;:?&)]*)`)
 		for _, r := range a.referrers() {
 			for _, match := range within.FindAllStringSubmatch(strings.ReplaceAll(r.text, "$(LODESTAR_DATA)", ContainerData), -1) {
 				found := place{r.field, path.Clean(match[2])}
