@@ -198,6 +198,7 @@ To learn the design, begin with [custody](custody-by-state.md), [scheduling](sch
 - [Fetching a file](fetching-files.md)
 - [The outbox](outbox.md)
 - [The ground sends a lost dump back](crates-go-back.md)
+- [The rows of lost data, order and quota that stay](rows-of-lost-data.md)
 - [The console: static pages over the public API](console.md)
 - [Reading YAML by the receiving type](yaml.md)
 - [A manual that teaches](manual.md)
