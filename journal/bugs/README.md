@@ -756,6 +756,7 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A chart's variable shadowed a secret, and pods got the wrong image or none](kubernetes-chart-is-not-adapted.md)
 
 ## Keys, secrets and access
+- [`convert` wrote private keys, and passwords inside values, to `env`](convert-leaves-keys-and-dsns-in-env.md)
 - [A ticket or a `ca.pem` that Windows or a mail program had saved was refused](ticket-from-a-mail-is-refused.md)
 - [An app could get more than its own rights](app-gains-rights.md)
 - [Apps that share a user can signal each other, and change each other's modes](apps-that-share-a-user.md)

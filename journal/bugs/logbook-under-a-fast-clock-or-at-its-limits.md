@@ -12,3 +12,5 @@
 **Cost.** A fast clock's own samples never reach Prometheus.
 
 **Tests.** `TestWhatAFastClockDatesIsShownNowAndIsForwardedOnlyInItsTime`, `TestEventsThatTheGroundHasDroppedForRoomAreAGap`, `TestAnOutcomeIsAmongTheEventsBehindManyGenerationsOrTheAnswerSaysThatThereAreMore`, `TestAnOutcomeThatAFastClockDatedIsAmongTheEvents`.
+
+**Since.** A tester saw that a failure under a fast clock was dated by the latest report, and so seemed new for days. The ledger now keeps when it heard of such an outcome.

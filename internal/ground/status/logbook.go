@@ -92,7 +92,7 @@ func (v View) rollouts(pair *ledger.Pair, since, until int64) (events []logbook.
 	for read := 0; read < mostStepsRead && len(events) < mostRollouts; read++ {
 		outcome := step.Outcome
 		if heard := pair.Site().Moment; heard != nil { // its cluster's clock may have been fast
-			outcome.Time = min(outcome.Time, heard.Received)
+			outcome.Time = min(outcome.Time, cmp.Or(step.OutcomeHeard, heard.Received))
 		}
 		if !found || step.Settled() && outcome.Time < since {
 			return events, true

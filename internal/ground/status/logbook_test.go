@@ -113,4 +113,9 @@ func TestAnOutcomeThatAFastClockDatedIsAmongTheEvents(t *testing.T) {
 	if err != nil || !slices.ContainsFunc(questions[0].Rollouts, func(e logbook.Event) bool { return e.Generation == 2 }) {
 		t.Errorf("%+v: %v", questions, err)
 	}
+	d.Fixture.Now = d.Fixture.Now.Add(time.Hour)
+	d.Report("a", 2, message.Failed)
+	if later, _ := d.view(lt.Admin).Logbooks(api.LogbookQuery{Targets: lt.On("a")}); later[0].Rollouts[0].Time != questions[0].Rollouts[0].Time {
+		t.Errorf("the next report moves it from %+v to %+v", questions[0].Rollouts, later[0].Rollouts)
+	}
 }

@@ -217,6 +217,28 @@ services:
 	}
 }
 
+func TestAPasswordOrAKeyInsideAValueMakesItSecret(t *testing.T) {
+	web := applied(project(t, map[string]string{"compose.yaml": `
+services:
+  web:
+    image: web
+    environment:
+      PEM: "-----BEGIN PRIVATE KEY-----\nabcd\n-----END PRIVATE KEY-----"
+      DSN: app:hunter22@tcp(db:3306)/app
+      URL: postgres://app:x9/Kq+w0rd@db/app
+      OPTS: -Djavax.net.ssl.keyStorePassword=changeme
+      INFLUX: http://influx:8086?token=abcdef
+      CONFIG: '{"password": "abcdefgh"}'
+      NEO4J_AUTH: neo4j/s3cret
+      BASIC_AUTH: none
+      PROXY_AUTH: http://sso:8080/check
+      LIMITS: max_tokens=100
+`}))["web"]
+	if plain := slices.Sorted(maps.Keys(web.Spec.Env)); len(web.Secrets) != 7 || slices.Contains(plain, "DSN") || !slices.Contains(plain, "PROXY_AUTH") {
+		t.Errorf("%v are plain, and %d secret", plain, len(web.Secrets))
+	}
+}
+
 func TestPlainSettingsStayPlainAndShortPasswordsSecret(t *testing.T) {
 	t.Setenv("OLDPWD", "/var/www")
 	apps := applied(project(t, map[string]string{"compose.yaml": `

@@ -17,13 +17,16 @@ import (
 )
 
 var (
-	secretName    = regexp.MustCompile(`(?i)PASSW|PASSPHRASE|SECRET|TOKEN|CREDENTIAL|APIKEY|(^|_)(PASS|KEY|SALT|PW)($|_)|.PWD$|(KEY|PW|PASS)$`)
-	aboutSecret   = regexp.MustCompile(`(?i)_(FILE|PATH|DIR|TTL|TIMEOUT|LENGTH)$`)
-	plainWord     = regexp.MustCompile(`(?i)(^|_)(OLDPWD|(BY|COM)PASS|(SORT|CACHE|HOT|PRIMARY|FOREIGN|PARTITION|ROUTING|PUB|PUBLIC|MON)KEY)$`)
-	secretItself  = regexp.MustCompile(`(?i)(PASSWORD|PASSPHRASE|PASS|PWD?|PASSWD|SECRET|TOKEN|KEY|SALT)$`)
-	switchValue   = regexp.MustCompile(`(?i)^([01yn]?|true|false|yes|no|on|off|null|none)$`)
-	smallValue    = regexp.MustCompile(`^(.{0,2}|\d{3})$`)
-	innerPassword = regexp.MustCompile(`(?i)://[^/@\s]*:[^/@\s]+@|\b(password|pwd)=[^\s;&$]`)
+	secretName   = regexp.MustCompile(`(?i)PASSW|PASSPHRASE|SECRET|TOKEN|CREDENTIAL|APIKEY|(^|_)(PASS|KEY|SALT|PW)($|_)|.PWD$|(KEY|PW|PASS)$`)
+	aboutSecret  = regexp.MustCompile(`(?i)_(FILE|PATH|DIR|TTL|TIMEOUT|LENGTH)$`)
+	plainWord    = regexp.MustCompile(`(?i)(^|_)(OLDPWD|(BY|COM)PASS|(SORT|CACHE|HOT|PRIMARY|FOREIGN|PARTITION|ROUTING|PUB|PUBLIC|MON)KEY)$`)
+	secretItself = regexp.MustCompile(`(?i)(PASSWORD|PASSPHRASE|PASS|PWD?|PASSWD|SECRET|TOKEN|KEY|SALT)$`)
+	switchValue  = regexp.MustCompile(`(?i)^([01yn]?|true|false|yes|no|on|off|null|none)$`)
+	smallValue   = regexp.MustCompile(`^(.{0,2}|\d{3})$`)
+	// innerPassword finds one in a URL, in the DSN of Go's MySQL driver, after a name in options or in JSON, and a private key.
+	innerPassword = regexp.MustCompile(`(?i)://[^/@\s:]*:[^@\s]+@|:[^@\s]+@(tcp|unix)\(|(passw(or)?d|\bpwd|secret|token|api_?key)(=|"\s*:\s*")[^\s;&$"]|PRIVATE KEY( BLOCK)?-----`)
+	// login is a variable such as NEO4J_AUTH=user/password.
+	login         = regexp.MustCompile(`(?i)(^|_)AUTH=[^/:\s]+[/:][^/\s]`)
 	notInVariable = regexp.MustCompile(`\W`)
 	anyReference  = regexp.MustCompile(`\$\([A-Za-z_][\w.]*\)`)
 )
@@ -39,7 +42,7 @@ func escapeAll(command []string) (escaped []string) {
 // looksSecret is false for a switch such as RANDOM_ROOT_PASSWORD=1, and a number such as MAX_TOKENS=100. Logs hide a secret's value wherever it stands.
 func looksSecret(variable, value string) bool {
 	isPlain := switchValue.MatchString(value) || smallValue.MatchString(value) && !secretItself.MatchString(variable)
-	return secretName.MatchString(plainWord.ReplaceAllString(variable, "")) && !aboutSecret.MatchString(variable) && !isPlain
+	return login.MatchString(variable+"="+value) || secretName.MatchString(plainWord.ReplaceAllString(variable, "")) && !aboutSecret.MatchString(variable) && !isPlain
 }
 
 // resolveVariables reads every service's, since one's password may be a part of another's value.
