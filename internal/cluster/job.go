@@ -23,7 +23,7 @@ const clockDoubt = turn.ClockDoubt
 
 // runIfDue reports whether it has claimed a run for a slot.
 func (c *Controller) runIfDue(a *tracked, job *order.Version, s *place.Slot) bool {
-	if slices.ContainsFunc(c.view(a).MayHaveForgottenRun(), func(machine int) bool { return !c.mustHaveEnded(known.TermsOf(job), machine) }) {
+	if v := c.view(a); slices.ContainsFunc(v.MayHaveForgottenRun(v.App), func(machine int) bool { return !c.mustHaveEnded(known.TermsOf(job), machine) }) {
 		return false
 	}
 	free := !s.Hook.State.Open() && !c.controls.holds(a.Name)

@@ -44,12 +44,13 @@ func (v *View) dataAway(seats []*Slot) bool {
 }
 
 // MayHaveForgottenRun lists the silent machines that may be making a scheduled run, of which the site has lost its record.
-func (v *View) MayHaveForgottenRun() (silent []int) {
-	if floor := v.Known.Floor; v.Known.Run.Declared >= v.Rebuilt || max(floor.Generation, floor.Hooks) == 0 || !app.Scheduled(v.Record.InForce()) {
+func (s *Site) MayHaveForgottenRun(a *App) (silent []int) {
+	if floor := a.Known.Floor; a.Known.Run.Declared >= s.Rebuilt || max(floor.Generation, floor.Hooks) == 0 || !app.Scheduled(a.Record.InForce()) {
 		return nil
 	}
-	for index := range v.Machines {
-		if m := &v.Machines[index]; !m.Present && !v.Retired(index) && (!m.Heard || v.slot(index).Hook.State.Open()) {
+	for index := range s.Machines {
+		m, slot := &s.Machines[index], a.Slots[index]
+		if !m.Present && !s.Retired(index) && (!m.Heard || slot != nil && slot.Hook.State.Open()) {
 			silent = append(silent, index)
 		}
 	}
@@ -59,7 +60,7 @@ func (v *View) MayHaveForgottenRun() (silent []int) {
 // AwaitedRun says so if a scheduled job is kept waiting by a machine, once that has lasted.
 func (v *View) AwaitedRun() string {
 	run := v.Known.Run
-	if silent := v.MayHaveForgottenRun(); len(silent) > 0 && known.TermsOf(v.Record.InForce()).Waits && v.passed(v.Machines[silent[0]].Since, v.Grace()) {
+	if silent := v.MayHaveForgottenRun(v.App); len(silent) > 0 && known.TermsOf(v.Record.InForce()).Waits && v.passed(v.Machines[silent[0]].Since, v.Grace()) {
 		return note("the cluster has lost its record, and machine %d is silent, and may still be running the job; bring it back, or retire it", silent[0])
 	}
 	if run.Runs.State != message.RunOpen || !cmp.Or(run.Terms, known.TermsOf(v.Record.InForce())).Waits {
