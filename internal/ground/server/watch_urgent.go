@@ -10,11 +10,13 @@ import (
 
 	"lodestar/api"
 	"lodestar/internal/ground"
+	"lodestar/internal/ground/board"
 	"lodestar/internal/ground/status"
 	"lodestar/internal/platform/wait"
 )
 
-// urgentWatch follows ground.UrgentRows without the board, which reads a change to all sites before any later one. It gives no cursor.
+// urgentWatch follows ground.UrgentRows without the board, which reads a change to all sites before any later one.
+// So its cursor is the board's first, from which a watch is sent the few rows again.
 type urgentWatch struct {
 	*Server
 	query   api.Query
@@ -34,6 +36,9 @@ func watchWhileUrgent(ctx context.Context, s *Server, in *watched, send sse.Send
 		update, err := onLoop(ctx, s, func(done func(*api.Update, error)) { w.read(caller, done) })
 		if err != nil || update == nil {
 			return caller, sent, err
+		}
+		if in.Since != "" {
+			update.Cursor = board.Cursor{}.String()
 		}
 		if err = send.Data(w.news(*update, !sent || in.Since == "")); err != nil || in.Once {
 			return caller, true, err

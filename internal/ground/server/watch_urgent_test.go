@@ -12,6 +12,7 @@ import (
 	"github.com/danielgtaylor/huma/v2/sse"
 
 	"lodestar/api"
+	"lodestar/internal/ground/board"
 	"lodestar/internal/protocol/keys"
 )
 
@@ -27,6 +28,9 @@ func TestAWatchOfUrgentRowsNeedsNoBoardUntilTheyAreRoutine(t *testing.T) {
 		in := &watched{Selection: Selection{App: r.app, NoForecast: true}, Since: "start"}
 		_, sent, err := watchWhileUrgent(ctx, s, in, func(message sse.Message) error {
 			update, generations := message.Data.(api.Update), []uint64{}
+			if update.Cursor == "" || board.ParseCursor(update.Cursor) != (board.Cursor{}) {
+				t.Errorf("an event has the cursor %q", update.Cursor)
+			}
 			for _, row := range update.Rows {
 				generations = append(generations, row.Desired.Generation)
 			}
