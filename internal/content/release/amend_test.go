@@ -181,3 +181,19 @@ func TestAnAmendWritesOnlyWhatItsSpareLacks(t *testing.T) {
 		t.Errorf("an unchanged file has lost its time: %v", err)
 	}
 }
+
+func TestAPathThatBecomesAHardLinkToOtherBytesGetsANewTime(t *testing.T) {
+	chunks, top, long := &shelf{chunks: map[Chunk][]byte{}}, t.TempDir(), time.Unix(1e9, 0)
+	chunks.left.Store(1 << 30)
+	first := Entry{Path: "a", Mode: 0o644, Chunks: chunks.file(1, 0)}
+	next, unmade := New([]Entry{first, {Path: "b", Kind: HardLink, Link: "a"}})
+	for variant, keeps := range []bool{true, false} {
+		old, err := New([]Entry{first, {Path: "b", Mode: 0o644, Chunks: chunks.file(1, variant)}})
+		from, to := fmt.Sprint(top, "/old", variant), fmt.Sprint(top, "/next", variant)
+		err = errors.Join(unmade, err, Write(t.Context(), from, old, chunks), os.Chtimes(from+"/a", long, long),
+			WriteBeside(t.Context(), to, next, Writing{Source: chunks, Kept: keptAt(from, old)}))
+		if info, absent := os.Stat(to + "/b"); err != nil || absent != nil || info.ModTime().Equal(long) != keeps {
+			t.Errorf("variant %d: the old time should stay: %v (%v, %v)", variant, keeps, err, absent)
+		}
+	}
+}

@@ -94,7 +94,21 @@ func (k Kept) twinsOf(root *os.Root, m *Manifest) twins {
 	if err != nil {
 		return twins{}
 	}
-	return twins{kept: k, keptRoot: keptRoot, root: root, m: m, sources: k.sources(m)}
+	sources := k.sources(m)
+	// A path whose bytes change needs a new time, which a hard link can only have with its file.
+	for _, link := range m.entries {
+		if link.Kind != HardLink {
+			continue
+		}
+		old, replaces := k.Manifest.Find(link.Path)
+		if old.Kind == HardLink {
+			old, _ = k.Manifest.Find(old.Link)
+		}
+		if file, _ := m.search(link.Link); replaces && !slices.Equal(old.Chunks, m.entries[file].Chunks) {
+			sources[file] = -1
+		}
+	}
+	return twins{kept: k, keptRoot: keptRoot, root: root, m: m, sources: sources}
 }
 
 func (t twins) close() {

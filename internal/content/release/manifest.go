@@ -133,11 +133,15 @@ func (m *Manifest) Size() int64 { return m.size }
 
 // Find returns the entry at a path.
 func (m *Manifest) Find(name string) (Entry, bool) {
-	i, ok := slices.BinarySearchFunc(m.entries, name, func(e Entry, name string) int { return strings.Compare(e.Path, name) })
+	i, ok := m.search(name)
 	if !ok {
 		return Entry{}, false
 	}
 	return m.entries[i], true
+}
+
+func (m *Manifest) search(name string) (index int, found bool) {
+	return slices.BinarySearchFunc(m.entries, name, func(e Entry, name string) int { return strings.Compare(e.Path, name) })
 }
 
 func (m *Manifest) check() error {
