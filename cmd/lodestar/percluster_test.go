@@ -81,6 +81,14 @@ spec:
 	says(0, "", "deploy", "-f", file, "--cluster", "mars", "--key", root)
 	runs("mars", "for-mars Jezero uhf new-key-of-mars and-more")
 
+	t.Log("A retry goes on without a target whose secret is missing, and a new deploy does not.")
+	keyed := write(t, filepath.Join(t.TempDir(), "keyed.yaml"), "metadata: {name: keyed}\nspec: {artifact: "+filepath.Join(dir, "built/moon")+", command: [sleep, '600'], secrets: {KEY: {file: keys/$(LODESTAR_CLUSTER)}}}")
+	key := write(t, filepath.Join(filepath.Dir(keyed), "keys/moon"), "another-key-of-moon")
+	says(0, "generation 1", "deploy", "-f", keyed, "--cluster", "moon", "--request-id", "first")
+	must(0, os.Remove(key))
+	says(0, "generation 1", "deploy", "-f", keyed, "--cluster", "moon", "--request-id", "first")
+	says(2, "moon has no value", "deploy", "-f", keyed, "--cluster", "moon", "--request-id", "second")
+
 	must(0, filepath.WalkDir(in.computers, func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && entry.Type().IsRegular() && !strings.Contains(path, "cluster/mars") {
 			if text, _ := os.ReadFile(path); strings.Contains(string(text), "key-of-mars") {

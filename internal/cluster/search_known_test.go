@@ -8,17 +8,11 @@ import (
 
 	"lodestar/api"
 	"lodestar/internal/platform/knownbug"
-	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 )
 
 // These are the simplest of the histories that still go wrong.
 var (
-	passesSkippedDeploy = []string{"deep: deploy deploy deliver last-good rollback", "pairs: both both-cache-broken contact undo"}
-	partsGroup          = []string{
-		"pairs: both-cache-probation contact api cancel-api fail", "pairs: both-cache-probation contact api fail cancel-api",
-		"pairs: both-cache-probation contact fail api cancel-api", "pairs: both-api-broken contact api deliver cancel-api",
-	}
 	// Each of these ends otherwise with deliver in place of contact.
 	dependsOnReports = []string{
 		"pairs: both contact api both-cache-broken", "pairs: both contact cache last-good-api", "pairs: both-api-broken deliver last-good-api contact api",
@@ -28,7 +22,7 @@ var (
 // isNew is for a line of the search's findings.
 func isNew(finding string) bool {
 	words, _, _ := strings.Cut(finding, ": ")
-	return !slices.ContainsFunc(slices.Concat(passesSkippedDeploy, partsGroup, dependsOnReports), func(open string) bool { return strings.HasSuffix(open, ": "+words) })
+	return !slices.ContainsFunc(dependsOnReports, func(open string) bool { return strings.HasSuffix(open, ": "+words) })
 }
 
 // judgeHistory plays one that is written as "family: words".
@@ -38,12 +32,6 @@ func judgeHistory(t *testing.T, history string) error {
 		return fmt.Errorf("%s: %v", history, r.broken)
 	}
 	return nil
-}
-
-func showKnown(t *testing.T, histories ...string) {
-	for _, history := range histories {
-		t.Run(history, func(t *testing.T) { knownbug.Shows(t, func() error { return judgeHistory(t, history) }) })
-	}
 }
 
 func TestHistoriesThatOnceWentBackWrongly(t *testing.T) {
@@ -64,6 +52,10 @@ func TestHistoriesThatOnceWentBackWrongly(t *testing.T) {
 		"pairs: both-cache-probation deliver both contact undo", "pairs: both-api-probation api deliver cancel-api",
 		"wide: probation hotfix words rollback", "wide: probation deliver hotfix words rollback", "wide: hotfix-probation deploy words rollback-hotfix words",
 		"slow: probation deliver deploy deploy rollback-hotfix words", "hooks: probation", "hooks: staged deploy deliver rollback",
+		"deep: deploy deploy deliver last-good rollback", "deep: deploy deploy contact last-good rollback", "pairs: both both-cache-broken contact undo",
+		"pairs: both-cache-probation contact api cancel-api fail", "pairs: both-cache-probation contact fail api cancel-api", "pairs: both-api-broken contact api deliver undo",
+		"pairs: both-api-probation contact fail api cancel-api",
+		"wide: hotfix words deliver rollback broken", "wide: deploy deliver deploy deliver to-1 broken",
 	} {
 		if err := judgeHistory(t, history); err != nil {
 			t.Error(err)
@@ -71,24 +63,18 @@ func TestHistoriesThatOnceWentBackWrongly(t *testing.T) {
 	}
 }
 
-func TestKnownBugARollbackPassesNoDeployThatTheClusterSkipped(t *testing.T) {
+func TestAClusterReturnsToAGoodReleaseThatTwoOthersDisplaced(t *testing.T) {
 	t.Parallel()
-	showKnown(t, passesSkippedDeploy...)
-}
-
-func TestKnownBugAClusterReturnsToAGoodReleaseThatTwoOthersDisplaced(t *testing.T) {
-	t.Parallel()
-	j := join(t)
-	err := j.play(strings.Split("deploy staged, deploy staged hold, deliver, rollback, deploy, leader, deliver, rollback", ", "))
-	if err != nil && j.status().Cause != message.Untried {
+	err := join(t).play(strings.Split("deploy staged, deploy staged hold, deliver, rollback, deploy, leader, deliver, rollback", ", "))
+	if err != nil {
 		t.Fatal(err)
 	}
-	knownbug.Shows(t, func() error { return err })
 }
 
-func TestKnownBugCancellingOneAppLeavesItsGroupOnOneCommit(t *testing.T) {
+func TestCancellingAnAppIsRefusedIfItsRepeatWouldRunOnWithoutIt(t *testing.T) {
 	t.Parallel()
-	showKnown(t, partsGroup...)
+	r := families["pairs"].play(t, strings.Fields("both-api-broken contact api deliver cancel-api"), false)
+	equal(t, "the refused command", r.broken["refused"], "cancel-api")
 }
 
 func TestKnownBugACommitThatTakesAnAppAlongEndsAsOneThatDoesNot(t *testing.T) {
@@ -99,7 +85,7 @@ func TestKnownBugACommitThatTakesAnAppAlongEndsAsOneThatDoesNot(t *testing.T) {
 	}
 }
 
-func TestKnownBugCodeThatWasRolledBackAloneReturnsAfterLostDisks(t *testing.T) {
+func TestCodeThatWasRolledBackAloneReturnsAfterLostDisks(t *testing.T) {
 	t.Parallel()
 	for _, alone := range []bool{false, true} {
 		s := &stage{served: newServed(t)}
@@ -114,11 +100,8 @@ func TestKnownBugCodeThatWasRolledBackAloneReturnsAfterLostDisks(t *testing.T) {
 		s.contact()
 		equal(t, "the models before the loss", s.models(), "m1 m1 m1")
 		s.loseDisks()
-		if alone {
-			knownbug.ShowsIf(t, s.running() == "", "nothing runs")
-		} else {
-			equal(t, "the models after it", s.models(), "m1 m1 m1")
-		}
+		s.contact()
+		equal(t, "what runs after it", s.running()+", "+s.models(), "old old old, m1 m1 m1")
 	}
 }
 
@@ -135,8 +118,16 @@ func TestAFailedCommitKeepsWhatAPartnerThatStaysNeeds(t *testing.T) {
 	equal(t, "the database's last good generation", s.statusOf("db").Good, 2)
 }
 
-func TestKnownBugAnUndoingResumesTheProbationOfItsGroup(t *testing.T) {
+func TestAnUndoingResumesTheProbationOfItsGroup(t *testing.T) {
 	t.Parallel()
 	r := families["pairs"].play(t, strings.Fields("both-cache-probation deliver both contact undo"), false)
-	knownbug.ShowsIf(t, r.end == "c2 a2", "it is not on probation")
+	equal(t, "the end", r.end, "c2 a2 on probation")
+	equal(t, "the broken rules", len(r.broken), 0)
+}
+
+func TestAFailedDeployRevertsPastBothGenerationsOfAnUndoneHotfix(t *testing.T) {
+	t.Parallel()
+	for _, heard := range []string{"deliver", "contact"} {
+		equal(t, "what runs", families["wide"].play(t, strings.Fields("hotfix words "+heard+" rollback broken"), false).end, "v1")
+	}
 }

@@ -36,17 +36,13 @@ func afterCommits(t *testing.T, releases ...string) served {
 	return s
 }
 
-func TestOldCodeThatRunsGetsNoLaterFilesOnceItsOwnAreLost(t *testing.T) {
+func TestOldCodeThatRunsGetsItsOwnFilesAgainOnceThoseAreLost(t *testing.T) {
 	t.Parallel()
 	s := afterCommits(t, "m1", "m2")
 	s.save(codeFor("m1"))
 	s.contact()
 	equal(t, "its Files", s.models(), "m1 m1 m1")
 	s.loseAllDisks()
-	s.expectRunning("")
-	contains(t, s.status().Note, "roll those back too")
-	equal(t, "whether it is stuck", s.status().Stuck, true)
-	s.rollBack(model, 0)
 	s.contact()
 	equal(t, "what runs", s.running()+", "+s.models(), "m1 m1 m1, m1 m1 m1")
 }

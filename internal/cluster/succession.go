@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"lodestar/internal/cluster/app"
+	"lodestar/internal/cluster/order"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 )
@@ -18,8 +19,10 @@ func begin(c *Controller, a *tracked, r *app.Record, intent message.Intent) {
 		intent.Ties.Aside, intent.Ties.Awaits = true, r.Ties.Awaits
 	}
 	undecided := !intent.Ties.Aside && !partnersHavePassed(c.apps, r, intent)
+	failed := failedPartner(c.apps, r, app.WithTarget(r, intent))
 	intent.Ties.Group = groupOf(c.apps, intent)
-	if intent.Overtakes.Generation != 0 && (r.Prior == nil || !canRevertTo(c, a, r.Prior)) {
+	overtakes := intent.Overtakes
+	if overtakes.Generation != 0 && (r.Prior == nil || !canRevertTo(c, a, r.Prior)) {
 		intent.Overtakes = message.Overtaken{}
 	}
 	whole, repeats := allMayRevert(c, a, intent), app.Repeats(r, intent)
@@ -34,6 +37,10 @@ func begin(c *Controller, a *tracked, r *app.Record, intent message.Intent) {
 		before := *r
 		app.BeginInGroup(r, intent, succession, c.now())
 		app.SpareHook(r, &before)
+		if failed != "" && r.Phase.Undecided() {
+			r.Fail(message.WithGroup, failed+", which changed with the deploy that it returns to, has failed", c.now())
+		}
+		app.FallBackPastUndone(r, &before, overtakes, func(good *order.Version) bool { return canRevertTo(c, a, good) })
 		return
 	}
 	if !whole && r.Phase == app.Running && (undecided || r.OnProbation()) && !intent.Ties.Aside {
@@ -92,4 +99,19 @@ func earlierGroup(apps map[string]*tracked, r *app.Record, later spec.Needs) spe
 		return !waits && (other.Generation != member || other.Ties.Again == 0)
 	})
 	return group
+}
+
+// failedPartner is for a cancellation that would start again what has been reverted. It names a
+// member that stays reverted. The ground had not heard of that, or it would not have gone there.
+func failedPartner(apps map[string]*tracked, r *app.Record, back message.Intent) string {
+	if !back.Rollback || back.Ties.Retries || !r.Phase.TurnedBack() || r.GoodOrigin() >= back.Origin {
+		return ""
+	}
+	for _, name := range slices.Sorted(maps.Keys(back.Ties.Group)) {
+		other, member := apps[name], back.Ties.Group[name]
+		if other != nil && other.Record.Phase.TurnedBack() && other.Record.Generation >= member && !other.Record.HasBegun(member) {
+			return name
+		}
+	}
+	return ""
 }

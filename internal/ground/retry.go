@@ -20,6 +20,11 @@ func checkOwnValuesRepeated(g *Ground, deploy api.Submission, number uint64) err
 		if _, read := deploy.ClusterSecrets[cluster]; read && !maps.Equal(secrets[cluster], saved.OwnFingerprints[cluster]) {
 			return ledger.ErrOtherRequest
 		}
+		if deploy.OwnReleases && deploy.Hotfix != nil && !deploy.Hotfix.ReleaseFor(cluster).IsZero() {
+			if first, _ := g.ledger.Step(cluster, deploy.App, number-1); first.Hotfix != nil && first.Release != deploy.Hotfix.ReleaseFor(cluster) {
+				return ledger.ErrOtherRequest
+			}
+		}
 		if given := cmp.Or(deploy.Sources[cluster], deploy.Releases[cluster]); deploy.OwnReleases && !given.IsZero() {
 			if step, _ := g.ledger.Step(cluster, deploy.App, number); given != cmp.Or(saved.Sources[cluster], step.Release) {
 				return ledger.ErrOtherRequest

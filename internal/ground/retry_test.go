@@ -56,3 +56,24 @@ func TestARetryMayHaveMoreClustersOwnValuesButNoOthers(t *testing.T) {
 		}
 	}
 }
+
+func TestARetryMayHaveMoreClustersOwnFixesButNoOthers(t *testing.T) {
+	s := newTrio(t, 3)
+	s.save(lt.Deploy(3, "a"))
+	deploy := func(fix int, clusters ...string) api.Submission {
+		submission := lt.Deploy(1)
+		submission.Targets, submission.RequestID, submission.Choices = api.Targets{Labels: map[string]string{"ring": "canary"}}, "build-41", lt.Release(9)
+		submission.OwnReleases, submission.Hotfix = true, &api.Hotfix{Releases: map[string]digest.Sum{}}
+		for _, cluster := range clusters {
+			submission.Hotfix.Releases[cluster] = lt.Release(fix)
+		}
+		return submission
+	}
+	first := s.save(deploy(2, "a"))
+	if got, err := s.submit(deploy(2, "a", "b")); got != first || err != nil {
+		t.Errorf("after b has gained the label: generation %d, %v", got, err)
+	}
+	if _, err := s.submit(deploy(3, "a")); api.KindOf(err) != api.Conflict {
+		t.Errorf("another fix under the same id: %v", err)
+	}
+}

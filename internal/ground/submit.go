@@ -212,6 +212,9 @@ func (g *Ground) requestOf(caller api.Caller, submission api.Submission) ledger.
 		if submission.ClusterSecrets != nil { // checkOwnValuesRepeated compares them
 			submission.ClusterSecrets = spec.ClusterSecrets{}
 		}
+		if fix := submission.Hotfix; submission.OwnReleases && len(fix.AllReleases()) > 0 { // and these
+			submission.Hotfix = &api.Hotfix{Release: submission.Choices, BuiltOn: fix.BuiltOn, Bases: fix.Bases}
+		}
 		request.Given = g.exactRequestOf(caller, submission).Content
 	}
 	return request

@@ -3,6 +3,8 @@
 One file for each: how it showed, its cause, its fix, its cost and its test. Those that are still open are in [the known issues](../../README.md#known-issues). Commit 7496711 is release 1.0.
 
 ## The ground's ledger: rollbacks, cancellations and waves
+- [Going back ended on the wrong release in the last of the short histories](last-wrong-short-histories.md)
+- [Old code met a need for newer code, and one site's refusal left a group behind on all](bounds-forget-old-code-and-a-group.md)
 - [A hotfix passed an earlier urgent deploy, so the old code ran on](hotfix-passes-an-urgent-deploy.md)
 - [`queue cancel` ran a finished job again](cancel-runs-an-old-job.md)
 - [A cancellation began in a freeze, on an earlier deploy's leave](cancellation-borrows-a-spent-leave.md)
@@ -170,6 +172,7 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [No alert named the files that a restored ground had lost, if the site had had a power cut](lost-crates-go-untold-after-a-power-cut.md)
 
 ## Commands and the console
+- [A retry of a saved deploy with own values was refused after a change of labels](retry-with-own-values-is-refused.md)
 - [A second Compose project's `db` replaced the first's, and got its data](two-projects-one-database.md)
 - [`convert` lost a database's volume, and joined or parted directories](convert-judges-each-mount-alone.md)
 - [`apply` ignored a `required` that was added to a file](apply-ignores-required.md)
@@ -351,6 +354,7 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A leader's slow clock expired a fetched file as it came](slow-clock-expires-a-fetched-file.md)
 
 ## Keepers, and a cluster's lost disks
+- [Code that was rolled back alone stayed down after its cluster had lost its disks](rolled-back-code-stays-down-after-a-loss.md)
 - [A lost disk began a deploy outside its window](lost-disk-passes-a-window.md)
 - [A site dropped a saved deploy, and status showed it on its way for ever](dropped-deploy-shown-on-its-way.md)
 - [After one rebuilt record, each later outage made outcomes unknown](unused-answer-loses-outcomes.md)

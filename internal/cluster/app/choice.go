@@ -2,6 +2,7 @@ package app
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"lodestar/internal/cluster/known"
@@ -15,15 +16,21 @@ import (
 func chooses(intent message.Intent) bool { return intent.LastGood && intent.Hotfix == nil }
 
 // returnTo is the newest version that the cluster has run, and that is not undone. Below goodBelow, it must be good.
-func returnTo(r *Record, undone func(generation uint64) bool, goodBelow uint64) (known.Ran, bool) {
+func returnTo(r *Record, undone func(known.Ran) bool, goodBelow uint64) (known.Ran, bool) {
 	unproven := (r.OnProbation() || ranOn(r)) && r.Prior != nil
-	for _, ran := range history(r) {
-		good := ran.Generation == r.PriorProven || ran.Generation == r.Proven && !unproven
-		if (good || ran.Generation >= goodBelow) && !undone(ran.Generation) && !undone(ran.Origin) {
+	for _, ran := range append(history(r), displacedOf(r)...) {
+		isDisplaced := slices.ContainsFunc(r.Displaced, func(other known.Ran) bool { return other.Generation == ran.Generation })
+		good := isDisplaced || ran.Generation == r.PriorProven || ran.Generation == r.Proven && !unproven
+		if (good || ran.Generation >= goodBelow) && !undone(ran) {
 			return ran, true
 		}
 	}
 	return known.Ran{}, false
+}
+
+// byNumber is true of what has run under a generation of which undone is true, or has returned to one.
+func byNumber(undone func(generation uint64) bool) func(known.Ran) bool {
+	return func(ran known.Ran) bool { return undone(ran.Generation) || undone(ran.Origin) }
 }
 
 // keptOut reports whether a generation has begun and changed nothing, so that an intent's leave to break a freeze must not let it through.
@@ -37,8 +44,8 @@ func ownChoice(r *Record, intent message.Intent) (known.Ran, bool) {
 	if intent.Cancels {
 		goodBelow = intent.GoodBelow
 	}
-	ran, found := returnTo(r, func(generation uint64) bool { return intent.TakesBack(generation) || keptOut(r, intent, generation) }, goodBelow)
-	if target := intent.Otherwise; found && target != nil && ran.Generation < target.Generation {
+	ran, found := returnTo(r, byNumber(func(generation uint64) bool { return intent.TakesBack(generation) || keptOut(r, intent, generation) }), goodBelow)
+	if target := intent.Otherwise; found && target != nil && !isUnspared(r, *target) && isOlder(ran, *target) {
 		found = slices.ContainsFunc(r.Outcomes, func(o Outcome) bool {
 			return o.Outcome.Generation == target.Generation && o.Outcome.State == message.Failed
 		})
@@ -46,8 +53,27 @@ func ownChoice(r *Record, intent message.Intent) (known.Ran, bool) {
 	return ran, found
 }
 
+// isOlder reports whether the ground's target comes before what has run. An earlier return may have run older code under a later number.
+func isOlder(ran known.Ran, target message.Intent) bool {
+	if target.GoodBelow != 0 {
+		return vintage(ran.Origin, ran.Version.Spec) < target.Origin
+	}
+	return ran.Generation < target.Generation
+}
+
+// isUnspared reports whether a return to the last good release has undone the ground's target, since nothing later was good.
+func isUnspared(r *Record, target message.Intent) bool {
+	if target.GoodBelow == 0 {
+		return false
+	}
+	_, keptLater := returnTo(r, func(ran known.Ran) bool {
+		return vintage(ran.Origin, ran.Version.Spec) <= target.Origin || ran.Origin > target.GoodBelow
+	}, math.MaxUint64)
+	return !keptLater
+}
+
 // forgotBetter reports whether a later release than the ground's target was good here and is not undone, though
-// two others have displaced it. To go back past it could start old code on its data, so the return must fail.
+// others have displaced it. To go back past it could start old code on its data, so the return must fail.
 func forgotBetter(r *Record, intent message.Intent) bool {
 	return slices.ContainsFunc(r.Outcomes, func(kept Outcome) bool {
 		o := kept.Outcome
@@ -64,7 +90,7 @@ func WithTarget(r *Record, intent message.Intent) message.Intent {
 	if target == nil || !chooses(intent) {
 		return intent
 	}
-	if _, own := ownChoice(r, intent); own || forgotBetter(r, intent) {
+	if _, own := ownChoice(r, intent); own || forgotBetter(r, intent) || isUnspared(r, *target) {
 		return intent
 	}
 	intent.Release, intent.Spec, intent.Origin, intent.LastGood = target.Release, target.Spec, target.Origin, false

@@ -92,6 +92,9 @@ func Declared(floor message.Floor, epoch uint64) known.App {
 	}
 	if good := floor.Good; good != nil {
 		news.Verdict = known.Verdict{Generation: good.Generation, Good: order.NewVersion(good.Release, good.Spec, 0).Using(nil), Proven: good.Generation, Origin: good.Origin}
+		if prior := floor.Prior; prior != nil && prior.Spec.IsFiles() {
+			news.Verdict.Prior, news.Verdict.PriorProven = order.NewVersion(prior.Release, prior.Spec, 0), prior.Generation
+		}
 	}
 	return news
 }
@@ -119,7 +122,7 @@ func (r *Record) Learn(value known.App, now int64) bool {
 		}
 		r.Generation, r.Intent, r.Required, r.Rollback = begun.Generation, begun.Intent, begun.Required, begun.Rollback
 		r.Protected, r.Passed, r.Untried, r.Lost, r.Note, r.Former, r.Left = false, false, false, nil, "", begun.Former, begun.Left
-		r.Unplaced = false
+		r.Unplaced, r.Displaced = false, nil
 	}
 	r.Ties, r.Replaced = begun.Ties, begun.Replaced.Restarted(value.Restart)
 	r.Gap = r.Gap || max(begun.Generation, value.Floor.Generation) > max(before.Generation, before.Floor.Generation)

@@ -18,19 +18,23 @@ import (
 
 // withRepeats is a batch with the deploys that it takes along, as far as the caller may save those.
 func withRepeats(l *Ledger, caller api.Caller, batch Batch, now int64) Batch {
+	return repeater{l: l, caller: caller, now: now}.join(batch)
+}
+
+func (r repeater) join(batch Batch) Batch {
 	if batch.Undoes != 0 {
 		return batch
 	}
-	changed := map[Change]api.Submission{}
+	r.changed = map[Change]api.Submission{}
 	for _, submit := range batch.Submits {
-		clusters, _ := l.Targets(submit.Submission)
+		clusters, _ := r.l.Targets(submit.Submission)
 		for _, cluster := range clusters {
-			changed[Change{Cluster: cluster, App: submit.Submission.App}] = submit.Submission
+			r.changed[Change{Cluster: cluster, App: submit.Submission.App}] = submit.Submission
 		}
 	}
-	r := repeater{l: l, caller: caller, now: now, changed: changed}
 	submits := slices.Clone(batch.Submits)
 	for _, repeat := range r.find() {
+		maps.DeleteFunc(repeat.clusters, func(cluster string, _ bool) bool { return r.checked && r.isRefused(*repeat, cluster) })
 		if submit, needed := r.submitOf(repeat); needed {
 			submits = append(submits, submit)
 		}
@@ -48,6 +52,16 @@ type repeater struct {
 	now    int64
 	// changed has the batch's submission for each of its pairs.
 	changed map[Change]api.Submission
+	// checked leaves out each cluster on which a repeat isRefused.
+	checked bool
+}
+
+// isRefused reports whether a repeat could not be saved for one of its clusters alone.
+func (r repeater) isRefused(alone repeat, cluster string) bool {
+	alone.clusters, alone.origin.Waves = map[string]bool{cluster: true}, nil
+	submit, _ := r.submitOf(&alone)
+	_, refusal := r.l.Draft(r.caller, submit, r.now)
+	return refusal != nil
 }
 
 // repeat is one deploy that is to be saved again.

@@ -228,3 +228,30 @@ func TestARestoredGroundRepeatsNothingThatMayHaveBeenPaused(t *testing.T) {
 	change(d, member("db", 13, onA))
 	equal(t, "the waiting user", d.Latest(lt.App), 2)
 }
+
+func TestAGroupIsLeftBehindOnlyWhereItsRepeatIsRefused(t *testing.T) {
+	t.Parallel()
+	d, required := lt.New(), member("db", 2, onBoth)
+	required.Submission.Required = true
+	saved(t, change(d, member("db", 1, onBoth), member(lt.App, 1, onBoth, "db")), 1)
+	saved(t, change(d, required), 2)
+	saved(t, change(d, member("db", 3, onBoth), member(lt.App, 2, onBoth, "db")), 3)
+	pause, _ := d.Pin(lt.Admin, api.Steering{Verb: api.Pause, App: "db", Generation: 2, Targets: lt.On("b")})
+	equal(t, "the pause's refusal", d.Do(pause).Refusal, nil) // nothing may be saved behind that
+	saved(t, change(d, member(lt.App, 3, onBoth, "db")), 4)
+	equal(t, "the generation that db repeats on a", d.Pair("a", "db").Newest().Repeated(), 3)
+	equal(t, "its newest on b", d.Pair("b", "db").Newest().Generation, 3)
+}
+
+func TestCodeFromLongAgoMeetsNoNeedForNewerCode(t *testing.T) {
+	t.Parallel()
+	d := lt.New()
+	d.Submit(lt.Deploy(1, "a", "b"))
+	for range 40 {
+		d.Submit(lt.Deploy(2, "a", "b"))
+	}
+	for _, cluster := range onBoth {
+		d.Submit(lt.Deploy(1, cluster))
+		equal(t, "whether it meets a need for generation 2 on "+cluster, d.Pair(cluster, lt.App).Newest().Meets(2), false)
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"lodestar/internal/content/digest"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
+	"lodestar/internal/protocol/wire"
 )
 
 // Where the ground cannot tell what a cluster ran, it leaves a return to that cluster. The step still names the ground's own
@@ -94,9 +95,12 @@ func (c choice) step(way wayBack) (Step, *api.Error) {
 	target, sure := way.target, !wantsGood
 	if at := slices.IndexFunc(way.unsure, Step.Removes); at >= 0 { // only a cluster that has not carried it out may go back past it
 		target, sure = likeliest(l, pair, way.unsure[:at]), false
+	} else if way.spared.Generation != 0 && way.target.ran() {
+		target, sure = way.spared, false
 	}
 	if target.Origin != 0 && storesTargets(l.fleet, pair) && !l.forgotten(pair) && l.checkTarget(pair, target) == nil && l.Keeps(l.apps[pair.App], target.Release) {
 		c.aim(&step, target)
+		step.IfSpared = target.Generation == way.spared.Generation
 		if sure {
 			step.Sure = target.Generation
 		}
@@ -157,6 +161,41 @@ func (c choice) overtaken() message.Overtaken {
 		return last.Overtakes
 	}
 	return message.Overtaken{}
+}
+
+// mostFallback bounds the bytes that Overtaken.Good adds to an intent.
+const mostFallback = 16 << 10
+
+// fallback is the Step.Fallback of a step that overtakes a return. A cluster remembers two good releases, so it needs none until two have followed.
+func (c choice) fallback(back message.Overtaken) uint64 {
+	if back.Generation == 0 {
+		return 0
+	}
+	later := 0
+	for step := range c.ledger.past(c.pair) {
+		undone := slices.Contains(back.Undone, step.Generation) || slices.Contains(back.Undone, step.Origin)
+		switch good := step.ran() && !step.Outcome.OnProbation; {
+		case step.Outcome.State == message.Removed, later > mostUndone:
+			return 0
+		case step.Generation >= back.Generation:
+		case !good || undone:
+			later++
+		case later < 2 || step.Origin == 0 && !step.ChangesSettings() || len(wire.Encode(c.goodAs(step))) > mostFallback:
+			return 0
+		default:
+			return step.Generation
+		}
+	}
+	return 0
+}
+
+// goodAs is a step that has run, as Overtaken.Good.
+func (c choice) goodAs(step Step) *message.Intent {
+	if step.ChangesSettings() {
+		step, _ = c.ledger.asReturn(c.pair, step)
+	}
+	good := intentOf(c.pair, step, c.ledger.OriginOf(c.pair.Cluster, c.pair.App, step))
+	return &message.Intent{Origin: step.Origin, Release: good.Release, Spec: good.Spec}
 }
 
 // barringRetreat is the one of some later retreats, newest first, that has undone a step. The
@@ -274,7 +313,7 @@ func (c choice) note(step *Step) {
 		settings = c.unnamedFix(*step, deploy.Origin)
 	}
 	step.runs(deploy)
-	step.Sure = 0
+	step.Sure, step.IfSpared = 0, false
 	if deploy.Origin != 0 {
 		step.Settings, step.Sure, step.LastGood, step.Tentative = settings, step.Generation, false, deploy.Tentative
 		origin := l.OriginOf(pair.Cluster, pair.App, *step)
@@ -291,6 +330,9 @@ func asSent(intent message.Intent, step Step) message.Intent {
 	intent.Otherwise = &message.Intent{
 		Generation: step.Sure, Origin: intent.Origin, Release: intent.Release, Spec: intent.Spec, Resumes: intent.Resumes, Repeats: intent.Repeats,
 		Ties: message.Ties{Rejoins: ties.Rejoins, Awaits: ties.Awaits, Excludes: ties.Excludes},
+	}
+	if step.IfSpared {
+		intent.Otherwise.Generation, intent.Otherwise.GoodBelow = step.Origin, step.GoodBelow
 	}
 	intent.Keep = append(slices.Clone(intent.Keep), intent.Release.Short())
 	intent.Origin, intent.Release, intent.Spec, intent.LastGood = 0, digest.Sum{}, spec.App{}, true

@@ -1,8 +1,10 @@
 package ledger
 
 import (
+	"maps"
 	"slices"
 
+	"lodestar/api"
 	"lodestar/internal/protocol/message"
 )
 
@@ -60,4 +62,47 @@ func repeatFailed(pair *Pair, generation, member uint64) bool {
 		return false
 	}
 	return !slices.Contains([]message.Cause{message.WithGroup, message.ByCrew, message.Untried}, causeOf(pair, *repeat))
+}
+
+// awaitsOnlyTheUndoing reports whether a step waits for nothing but generations that the cluster has skipped
+// for a later commit, and to which the rest of a batch that undoes that commit is about to return.
+func awaitsOnlyTheUndoing(l *Ledger, pair *Pair, step Step, now int64, batch membership) bool {
+	if len(step.Ties.Awaits) == 0 || step.deferred() || step.Abandoned || step.Outcome.State == message.Failed {
+		return false
+	}
+	returns := false
+	for app, need := range step.NeedsWith(l.OriginOf(pair.Cluster, pair.App, step), pair.Cluster) {
+		other := l.Pair(pair.Cluster, app)
+		switch {
+		case other == nil:
+			return false
+		case l.everMet(other, need):
+		case !batch.changes(other) || other.Newest().Action != api.Deploy:
+			return false
+		default:
+			target := l.undoWay(other, now, false, never, membership{}).target
+			if target.Outcome.State != message.Superseded || !target.Meets(need) {
+				return false
+			}
+			returns = true
+		}
+	}
+	return returns
+}
+
+// checkRepeats refuses a cancellation that goes back past the commit of an app which came along with the cancelled deploy. That one would run on without it.
+func checkRepeats(l *Ledger, pair *Pair, target Step) *api.Error {
+	newest := pair.Newest()
+	for _, app := range slices.Sorted(maps.Keys(newest.Ties.Group)) {
+		other := l.Pair(pair.Cluster, app)
+		if other == nil || other.Newest().Generation != newest.Ties.Group[app] || other.Newest().Repeated() == 0 || newest.Repeated() != 0 {
+			continue
+		}
+		first, _ := l.Step(pair.Cluster, app, other.Newest().Repeated())
+		if own, _ := l.Generation(pair.App, newest.Generation); other.RevertedWithGroup(first) && !target.Meets(first.Ties.Group[pair.App]) {
+			return api.Errorf(api.Conflict, "generation %d of %s tries %s again on %s, which would run on without it; use `rollback --change %d`",
+				newest.Generation, pair.App, app, pair.Cluster, own.Change)
+		}
+	}
+	return nil
 }

@@ -10,7 +10,7 @@ import (
 
 // A deploy of an earlier release has a new number and old code. spec.App.Lacks keeps it from meeting a need for what came between.
 
-// vintageSearch bounds the generations that are read for that. Older ones are taken to have had other releases.
+// vintageSearch bounds the generations that are read for that, unless the release is known to be older.
 const vintageSearch = 32
 
 // lacks is the Step.Lacks of a deploy that is about to join the pair. alike is buildsOf that deploy.
@@ -34,7 +34,7 @@ func (l *Ledger) lacks(pair *Pair, release digest.Sum, number uint64, alike func
 	return lacks
 }
 
-// lastStepWith is the latest of a pair's recent steps that had a release, unless that is the hotfix of a generation.
+// lastStepWith is the latest of a pair's steps that had a release, unless that is the hotfix of a generation.
 func lastStepWith(l *Ledger, pair *Pair, release digest.Sum, number uint64) (Step, bool) {
 	if len(pair.Steps) == 0 || pair.App == spec.SelfApp {
 		return Step{}, false
@@ -45,13 +45,24 @@ func lastStepWith(l *Ledger, pair *Pair, release digest.Sum, number uint64) (Ste
 	read := 0
 	for step := range l.past(pair) {
 		read++
-		if read > vintageSearch {
+		if read == vintageSearch+1 && isNewCode(l, pair, release, number) {
 			break
 		} else if step.Release == release && !step.isFollowedBy(Step{Generation: number}) {
 			return step, true
 		}
 	}
 	return Step{}, false
+}
+
+// isNewCode reports whether a recent generation has brought a release to a cluster as new code. Its promotion
+// to a wide fleet then need not read all of each cluster's past.
+func isNewCode(l *Ledger, pair *Pair, release digest.Sum, number uint64) (isNew bool) {
+	for generation := range recentOutlines(l, pair.App, number) {
+		if step, found := generation.stepWith(l, pair, release); found {
+			isNew = len(step.Lacks) == 0
+		}
+	}
+	return isNew
 }
 
 // buildsOf lists a deploy's releases, if they are one code that was built for several processors.

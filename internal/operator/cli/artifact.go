@@ -33,6 +33,9 @@ const architectureLabel = "architecture"
 
 // artifactSources are paths or images' names: one, or else one for each architecture.
 type artifactSources struct {
+	// lacking is set for a deploy that may be a repeat, and isFix for the artifacts of its hotfix.
+	lacking        *unready
+	isFix          bool
 	one            string
 	byArchitecture map[string]string
 	// notes are the app file's, and are printed if it is deployed.
@@ -241,11 +244,16 @@ func (o *artifactOpener) targets(sources artifactSources) ([]api.Cluster, error)
 	}
 	clusters, err := o.client.Clusters(o.ctx, o.submission.Targets)
 	for _, cluster := range clusters {
-		if _, err := sources.of(cluster); err != nil {
+		// The ground saves a deploy that lacks a cluster's fix, so only one that it will refuse anyway may do without.
+		_, err := sources.of(cluster)
+		if err != nil && !sources.lacking.has(cluster) && (sources.isFix || !sources.namesCluster() || !sources.lacking.leavesOut(cluster.Name, err)) {
 			return nil, err
 		}
 	}
-	switch {
+	all := len(clusters)
+	switch clusters = slices.DeleteFunc(clusters, sources.lacking.has); {
+	case len(clusters) == 0 && all > 0:
+		return nil, sources.lacking.first
 	case sources.servesAll() && o.mayBeRepeated(err):
 		return []api.Cluster{{}}, nil
 	case err != nil || len(clusters) > 0:

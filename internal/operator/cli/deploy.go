@@ -98,7 +98,10 @@ func (o *deployOptions) deploy(cmd *cobra.Command, term *terminal, client *api.C
 	if err != nil && (!mayRepeat || api.KindOf(err) != api.NotFound) {
 		return err
 	}
-	if submission, err = withClusterSecrets(cmd.Context(), client, file, submission); err != nil {
+	if mayRepeat && !o.dryRun {
+		sources.lacking = &unready{clusters: map[string]bool{}}
+	}
+	if submission, err = withClusterSecrets(cmd.Context(), client, file, submission, sources.lacking); err != nil {
 		return err
 	}
 	deploy, err := prepareDeploy(cmd.Context(), term, client, submission, sources)
@@ -126,7 +129,8 @@ func (o *deployOptions) deploy(cmd *cobra.Command, term *terminal, client *api.C
 	return o.report(cmd, term, client, deploy.submission, func(submission api.Submission) (api.Saved, error) {
 		progress, end := progressBar(term, "Uploading")
 		defer end()
-		return deploy.send(submission, o.dryRun, progress)
+		saved, err := deploy.send(submission, o.dryRun, progress)
+		return saved, sources.lacking.explain(err)
 	})
 }
 

@@ -60,7 +60,7 @@ func (d *preparedDeploy) openFix(flags hotfixFlags) (err error) {
 	d.fix = artifactOpener{ctx: d.ctx, term: d.term, client: d.client, atHand: d.atHand, submission: api.Submission{
 		Action: api.Deploy, App: own.App, Targets: own.Targets, Spec: own.Spec.WithoutCommands(), Secrets: own.Secrets, ClusterSecrets: own.ClusterSecrets, RequestID: own.RequestID,
 	}}
-	if d.fixes, err = d.fix.open(artifactSources{one: flags.path(), signed: d.signed}); err != nil {
+	if d.fixes, err = d.fix.open(artifactSources{one: flags.path(), signed: d.signed, lacking: d.sources.lacking, isFix: true}); err != nil {
 		return fmt.Errorf("--hotfix takes the word running or an artifact: %w", err)
 	}
 	return nil

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	"lodestar/api"
 	"lodestar/internal/content/digest"
@@ -40,11 +41,21 @@ func readClusterSecrets(file *spec.AppFile, targets api.Targets, clusters []api.
 }
 
 // withClusterSecrets asks for a deploy's targets, if its file has secrets for each, and reads those.
-func withClusterSecrets(ctx context.Context, client *api.Client, file spec.AppFile, deploy api.Submission) (api.Submission, error) {
+func withClusterSecrets(ctx context.Context, client *api.Client, file spec.AppFile, deploy api.Submission, lacking *unready) (api.Submission, error) {
 	if file.ClusterSecrets == nil {
 		return deploy, nil
 	}
 	clusters, err := client.Clusters(api.WithPurpose(ctx, deploy), deploy.Targets)
+	if lacking != nil && api.KindOf(err) == api.NotFound {
+		err = nil
+	}
+	clusters = slices.DeleteFunc(clusters, func(cluster api.Cluster) bool {
+		if lacking == nil {
+			return false
+		}
+		err := readClusterSecrets(new(file), deploy.Targets, []api.Cluster{cluster})
+		return err != nil && lacking.leavesOut(cluster.Name, err)
+	})
 	if err == nil {
 		err = readClusterSecrets(&file, deploy.Targets, clusters)
 	}

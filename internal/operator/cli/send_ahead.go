@@ -111,7 +111,7 @@ func (s *aheadSender) send(ctx context.Context, file apply.File) (api.SentAhead,
 	if _, err := s.client.Ahead(ctx, api.Query{App: deploy.App, Targets: deploy.Targets}); err != nil {
 		return api.SentAhead{}, err
 	}
-	if deploy, err = withClusterSecrets(ctx, s.client, file.AppFile, deploy); err != nil {
+	if deploy, err = withClusterSecrets(ctx, s.client, file.AppFile, deploy, nil); err != nil {
 		return api.SentAhead{}, err
 	}
 	prepared, err := prepareDeploy(ctx, s.term, s.client, deploy, sources)

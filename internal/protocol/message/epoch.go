@@ -125,6 +125,8 @@ type Floor struct {
 	// Good is the last intent that the ground saw running there, for a cluster
 	// whose machines have forgotten it too. Large ones may be left out.
 	Good *Intent `cbor:"5,keyasint,omitempty"`
+	// Prior is for Files. It is an earlier one that some user's Good goes with, if that does not go with their own.
+	Prior *Intent `cbor:"1500,keyasint,omitempty"`
 	// Purge is the last that the ground saw begin there. A machine that was away may
 	// still have older data.
 	Purge uint64 `cbor:"30,keyasint,omitempty"`

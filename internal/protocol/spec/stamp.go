@@ -26,3 +26,11 @@ func (s Stamp) GoesWith(app string, generation uint64) (goes, said bool) {
 	match := s.With[app]
 	return !match.Apart.Has(generation), match.Through != 0 && generation <= match.Through
 }
+
+// GoTogether is GoesWith for the stamps of some code and some Files, whichever speaks.
+func GoTogether(user string, code Stamp, name string, files Stamp) (goes, said bool) {
+	if goes, said = code.GoesWith(name, files.Generation); said {
+		return goes, true
+	}
+	return files.GoesWith(user, code.Generation)
+}
