@@ -14,7 +14,7 @@ import (
 // A hotfix is two generations with consecutive numbers. Step.Hotfix marks the first, which message.Hotfix describes.
 // Without a release of its own it is a LastGood step: the cluster chooses, and its report names the deploy that it chose.
 
-// undoneSearch bounds the steps that are read for message.Hotfix.Undone, and mostReplaced its Replaces.
+// undoneSearch bounds the steps that are read for message.Hotfix.Undone, beyond those in play, and mostReplaced its Replaces.
 const undoneSearch, mostReplaced = 24, 16
 
 // isFollowedBy reports whether the step is a hotfix, and another is its second generation.
@@ -303,7 +303,7 @@ func (l *Ledger) undone(pair *Pair, rollback bool, now int64) (generations []uin
 			retreats = append(retreats, step)
 		}
 		read++
-		if read == undoneSearch {
+		if read >= undoneSearch && step.Generation <= pair.Steps[0].Generation { // the cluster may be running any since that
 			break
 		}
 	}

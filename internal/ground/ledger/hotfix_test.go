@@ -275,3 +275,15 @@ func TestARollbackOfAStagedHotfixKeepsTheDeployOnItsWay(t *testing.T) {
 	saved(t, d.Submit(lt.Act(api.Rollback, "a")), 5)
 	equal(t, "what it returns to", newest(d, "a").Origin, 2)
 }
+
+func TestAHotfixKnowsWhatWasUndoneLongAgo(t *testing.T) {
+	t.Parallel()
+	d := upgrading()
+	d.Report("a", 2, message.Running, 2)
+	d.Submit(lt.Act(api.Rollback, "a"))
+	for range 30 {
+		d.Submit(lt.Deploy(3, "a"))
+	}
+	d.Submit(hotfix(lt.Deploy(3, "a")))
+	equal(t, "whether generation 2 is undone", slices.Contains(intentAt(d, "a", 34).Hotfix.Undone, 2), true)
+}

@@ -29,7 +29,8 @@ func (s Stamp) GoesWith(app string, generation uint64) (goes, said bool) {
 
 // GoTogether is GoesWith for the stamps of some code and some Files, whichever speaks.
 func GoTogether(user string, code Stamp, name string, files Stamp) (goes, said bool) {
-	if goes, said = code.GoesWith(name, files.Generation); said {
+	goes, said = code.GoesWith(name, files.Generation)
+	if said {
 		return goes, true
 	}
 	return files.GoesWith(user, code.Generation)
