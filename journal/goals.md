@@ -9,8 +9,8 @@ These stand after the first stage on bugs. [The checks](checks-of-4.1.md) have t
 | Goal | Result | What holds it |
 |---|---|---|
 | A restore goes on with one controller dead | [Built, and undone](bugs/restore-waits-for-a-dead-controller.md) | It loaded an older dump where the packer was no keeper |
-| Code returns with its Files after a lost disk | Not tried | The floor must give back the earlier Files |
-| The search finds no wrong history | 114 of 111,724, before the last change to groups | [The search](the-short-histories.md) lacks jobs, Files, waves and the crew. No sample ran beside 4.0, and the changes were not taken out one by one |
+| Code returns with its Files after a lost disk | [Built](bugs/rolled-back-code-stays-down-after-a-loss.md), unless the Files have had two generations since | Not traced |
+| The search finds no wrong history | 13 are known, in `pairs` and `files`. The three largest families were not played whole again | [The search](the-short-histories.md) lacks jobs. No sample ran beside 4.0, and the changes were not taken out one by one |
 | An urgent rollback is saved within 2 s at 10,000 sites | 1.0 to 2.7 s beside most commands, 4.7 s beside `apply`, and 8.7 s beside a hotfix. One run, on four busy cores | Two readings are still on the loop. A wide hotfix is now overtaken, which was not timed again |
 | An urgent deploy shown in 5 s, at 40,000 sites and 300 submissions a second | [3.3 s, and 7.8 at worst](urgent-under-overload.md), in one run with three apps | No report is decided during a wide decision |
 | Half an hour there at five times the mean rate | Ten and a half minutes, with every row right | One run could take 15 minutes. An urgent deploy waited 37 s behind an urgent release to all |

@@ -29,8 +29,21 @@ The model was changed where it was silent or wrong. A deploy falls back past an 
 | What served before a loss of disks? | The floor already shows that something later than the fallback succeeded | A new field in the answer |
 | An undoing onto a group that has not passed? | It is a group too, in which only the returns' own failures count | Refusing it. Counting any failure of a member was tried first, and reverted one app for the failure that was being retried |
 
+## The last causes, and three more families
+
+The causes that the table leaves were [ended one by one](bugs/last-wrong-short-histories.md). The model became stricter for that: a deploy now falls back past undone releases to any good one whose release is still on the cluster.
+
+| Family | Bounds | Histories | Wrong |
+|---|---|--:|--:|
+| `pairs` | Whole | 9,849 | 8. Three were mended after that run, and five end otherwise with late reports |
+| `crew` | Whole | 4,173 | 0 |
+| `waves` | Three commands and an event | 762 | 0 |
+| `files` | Whole | 1,383 | 8. Seven follow a loss of all disks, and one ends otherwise with late reports |
+
+`deep`, `slow` and `wide` were not played whole again, since two busy cores play 25 histories a second. Their shares pass, and so does each simplest history that was known to fail.
+
 ## What is left
 
-- The search has no failure that is left in place before its end, and no jobs, Files, waves or crew, and nothing arrives in mid-rollout. `way_back_test.go` draws jobs, waves and the crew.
+- The search has no failure that is left in place before its end, and no jobs, and nothing arrives in mid-rollout. `way_back_test.go` draws jobs.
 - It runs both ends as this program. Steps that 4.0 stored have ledger tests only.
 - The histories that still go wrong are listed in `search_known_test.go`, and in the README.

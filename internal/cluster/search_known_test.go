@@ -13,8 +13,13 @@ import (
 
 // These are the simplest of the histories that still go wrong.
 var (
+	losesItsFiles = []string{
+		"files: both deliver rollback-api both-api-broken", "files: both deliver rollback-api both-api-probation",
+		"files: both contact cache rollback-api", "files: cache both deliver rollback-api",
+	}
 	// Each of these ends otherwise with deliver in place of contact.
 	dependsOnReports = []string{
+		"files: both contact api both-api-broken",
 		"pairs: both contact api both-cache-broken", "pairs: both contact cache last-good-api", "pairs: both-api-broken deliver last-good-api contact api",
 	}
 )
@@ -22,7 +27,7 @@ var (
 // isNew is for a line of the search's findings.
 func isNew(finding string) bool {
 	words, _, _ := strings.Cut(finding, ": ")
-	return !slices.ContainsFunc(dependsOnReports, func(open string) bool { return strings.HasSuffix(open, ": "+words) })
+	return !slices.ContainsFunc(slices.Concat(dependsOnReports, losesItsFiles), func(open string) bool { return strings.HasSuffix(open, ": "+words) })
 }
 
 // judgeHistory plays one that is written as "family: words".
@@ -80,7 +85,8 @@ func TestCancellingAnAppIsRefusedIfItsRepeatWouldRunOnWithoutIt(t *testing.T) {
 func TestKnownBugACommitThatTakesAnAppAlongEndsAsOneThatDoesNot(t *testing.T) {
 	t.Parallel()
 	for _, history := range dependsOnReports {
-		end := func(words string) string { return families["pairs"].play(t, strings.Fields(words)[1:], false).end }
+		name, _, _ := strings.Cut(history, ": ")
+		end := func(words string) string { return families[name].play(t, strings.Fields(words)[1:], false).end }
 		knownbug.ShowsIf(t, end(history) != end(strings.ReplaceAll(history, "contact", "deliver")), history)
 	}
 }
@@ -129,5 +135,12 @@ func TestAFailedDeployRevertsPastBothGenerationsOfAnUndoneHotfix(t *testing.T) {
 	t.Parallel()
 	for _, heard := range []string{"deliver", "contact"} {
 		equal(t, "what runs", families["wide"].play(t, strings.Fields("hotfix words "+heard+" rollback broken"), false).end, "v1")
+	}
+}
+
+func TestKnownBugCodeThatIsTwoCommitsBehindReturnsWithItsFiles(t *testing.T) {
+	t.Parallel()
+	for _, history := range losesItsFiles {
+		t.Run(history, func(t *testing.T) { knownbug.Shows(t, func() error { return judgeHistory(t, history) }) })
 	}
 }

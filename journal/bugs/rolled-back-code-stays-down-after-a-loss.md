@@ -8,4 +8,6 @@
 
 **Cost.** One field. Only one earlier release of each Files returns, so a second user on yet another commit still waits, and status says what to do.
 
+**What is left.** The search then showed that the code stays down if the Files have had two generations since its own, which was not traced. And the ground names the newest Files that suit, where the cluster may have skipped those. `TestKnownBugCodeThatIsTwoCommitsBehindReturnsWithItsFiles` has both.
+
 **Test.** `TestCodeThatWasRolledBackAloneReturnsAfterLostDisks`.
