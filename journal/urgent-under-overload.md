@@ -27,7 +27,7 @@ Their gains in wall time were measured only together.
 
 | What waited | Now | By itself |
 |---|---|---|
-| `wait` asks for history, status and a watch. After a release to all, each waited for a snapshot, and the watch for the board | In a fleet of over 512 sites, the loop answers for up to 32 rows, if one is urgent | From running until shown took up to 11.3 s, and now 4.0. A snapshot takes 1.1 to 1.3 s on six shared cores |
+| `wait` asks for history, status and a watch. After a release to all, each waited for a snapshot, and the watch for the board | In a fleet of over 512 sites, the loop answers for up to 32 named clusters, if one is urgent, and [only 50 times a second](bugs/urgent-readers-held-up-commands.md) | From running until shown took up to 11.3 s, and now 4.0. A snapshot takes 1.1 to 1.3 s on six shared cores |
 | An urgent shipment waited for its signature behind all others | It [has its work's priority](bugs/urgent-behind-bulk-intents.md) | From saved until begun took up to 4.7 s, and now 2.8, with the next row |
 | A release to all has a patch from each release that any site runs. Each had every site planned again | Only those that can reach its base | Planning was 22 s of the leader's 44, at 8,000 sites. In a test, ten such patches cost another site ten plans, and now two at most |
 | A rollback waited for the whole decision of an urgent command to all | It passes, as it does a routine one | A hotfix to 40,000 takes 6.4 s to decide on six shared cores. The rollback was not timed again |

@@ -37,6 +37,7 @@ type readers struct {
 	pressed   bool
 	answering int
 	arrivals  *arrivals
+	onLoop    loopAnswers
 }
 
 type question struct {

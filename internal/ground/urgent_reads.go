@@ -3,26 +3,39 @@ package ground
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"lodestar/api"
 	"lodestar/internal/ground/ledger"
 	"lodestar/internal/ground/status"
+	"lodestar/internal/platform/loop"
 )
 
 // After a release to all of a wide fleet, the next snapshot takes seconds, and the board as long again. Whoever waits for
 // an urgent generation on a few clusters need not wait for either: the loop answers, from the ledger itself.
 
-// UrgentRows reports whether a query is for a few rows of a wide fleet, of which some want an urgent generation.
+// mostAnsweredOnLoop is for each second of wall time. Further questions wait for a snapshot, so that no crowd of them holds up a command.
+const mostAnsweredOnLoop = 50
+
+// loopAnswers counts those of the second that ends at until.
+type loopAnswers struct {
+	until time.Time
+	count int
+}
+
+func (a *loopAnswers) admit(l loop.Loop) bool {
+	if now := l.Now(); !now.Before(a.until) {
+		*a = loopAnswers{until: now.Add(loop.Wall(l, time.Second))}
+	}
+	a.count++
+	return a.count <= mostAnsweredOnLoop
+}
+
+// UrgentRows reports whether a query names a few clusters of a wide fleet, of which some want an urgent generation.
+// One that names none has every site read.
 func UrgentRows(g *Ground, query api.Query) bool {
-	app := g.ledger.App(query.App)
-	if app == nil || g.ledger.SiteCount() <= g.decider.wide {
-		return false
-	}
 	clusters := query.Targets.Clusters
-	if len(clusters) == 0 {
-		clusters = app.ClustersUpTo(mostDescribedOnLoop)
-	}
-	return len(clusters) <= mostDescribedOnLoop && slices.ContainsFunc(clusters, func(cluster string) bool {
+	return g.ledger.SiteCount() > g.decider.wide && len(clusters) <= mostDescribedOnLoop && slices.ContainsFunc(clusters, func(cluster string) bool {
 		pair := g.ledger.Pair(cluster, query.App)
 		return pair != nil && pair.Newest().Priority == api.Urgent
 	})
@@ -59,7 +72,7 @@ func readSoon[T any](g *Ground, caller api.Caller, isUrgent func() bool, questio
 		switch {
 		case err != nil:
 			done(none, err)
-		case isUrgent():
+		case isUrgent() && g.readers.onLoop.admit(g.loop):
 			done(answer(g.loop, g.view.For(caller), question))
 		case g.readers.waiting() >= mostQuestions:
 			done(none, g.gate.overloaded("takes no more questions"))

@@ -34,8 +34,16 @@ func TestAFewUrgentRowsWaitForNoSnapshot(t *testing.T) {
 	status(5, api.Query{App: lt.App, Targets: lt.On(names[1])})
 	history(6, api.Page{Limit: 1, From: 1})
 	history(7, api.Page{Limit: 2})
-	if s.Run(time.Second); answered != [8]bool{true, true, true} {
+	if s.Run(time.Second); answered != [8]bool{true, false, true} {
 		t.Errorf("the loop answered %v", answered)
+	}
+	s.Run(time.Second)
+	crowd := 0
+	for range 3 * mostAnsweredOnLoop {
+		g.Status(lt.Admin, api.Query{App: lt.App, Targets: lt.On(names[0])}, func([]api.Status, error) { crowd++ })
+	}
+	if s.Run(time.Second); crowd != mostAnsweredOnLoop {
+		t.Errorf("the loop answered %d of a crowd", crowd)
 	}
 	g.readers.taking = false
 	g.readers.take.Within(0)

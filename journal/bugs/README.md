@@ -917,3 +917,4 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A spare tree kept an outbox's file waiting, and took an app's last inodes](spare-tree-holds-room.md)
 - [A watch of urgent rows gave no cursor](urgent-watch-had-no-cursor.md)
 - [A path's bytes changed, and its time did not](hard-link-keeps-an-old-time.md)
+- [Readers of urgent rows held up urgent commands](urgent-readers-held-up-commands.md)

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"iter"
-	"maps"
 	"slices"
 	"strings"
 
@@ -40,14 +39,6 @@ type App struct {
 
 	// clusters are those where it has a pair.
 	clusters map[string]bool
-}
-
-// ClustersUpTo names those where it has a pair, in no order, or none if they are more than some count.
-func (a *App) ClustersUpTo(most int) []string {
-	if len(a.clusters) > most {
-		return nil
-	}
-	return slices.Collect(maps.Keys(a.clusters))
 }
 
 // Upgrade is how many bytes of chunks a release added to another.

@@ -25,7 +25,7 @@ func TestAWatchOfUrgentRowsNeedsNoBoardUntilTheyAreRoutine(t *testing.T) {
 		ctx := context.WithValue(t.Context(), credentialKey{}, credential{keys.PassPrefix, admin})
 		var seen []string
 		began := time.Now()
-		in := &watched{Selection: Selection{App: r.app, NoForecast: true}, Since: "start"}
+		in := &watched{Selection: Selection{App: r.app, Clusters: []string{moon.Name}, NoForecast: true}, Since: "start"}
 		_, sent, err := watchWhileUrgent(ctx, s, in, func(message sse.Message) error {
 			update, generations := message.Data.(api.Update), []uint64{}
 			if update.Cursor == "" || board.ParseCursor(update.Cursor) != (board.Cursor{}) {
