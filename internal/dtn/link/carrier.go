@@ -95,6 +95,9 @@ func reseat(p *peer) {
 		c.calling, c.pool = loop.NewAlarm(p.loop, c.call), newPool(p.Layer, c)
 		p.carriers[terms.Name] = c
 	}
+	if terms.Budget.Bytes < c.Budget.Bytes {
+		c.pool.reviewing.Within(0)
+	}
 	c.Carrier = terms
 	if p.seat == nil {
 		p.seat = &seat{carrier: c, way: p}

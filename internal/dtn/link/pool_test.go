@@ -50,6 +50,26 @@ func TestACarriersBudgetHoldsThroughAChangeOfItsBearers(t *testing.T) {
 	}
 }
 
+func TestACarrierKeepsABudgetThatWasLowered(t *testing.T) {
+	t.Parallel()
+	const budget, lowered = 32e6, 30e6
+	v := sail(t, 1, onCarrier("a", 4e6, budget), onCarrier("b", 4e6, budget))
+	v.Run(time.Minute)
+	v.shore[0].links.Borrow(relay, contact.Bearer{Name: "a"}.ID(), 27e6, true)
+	v.Run(time.Minute)
+	limits := func() (sum int64) {
+		for _, way := range v.shore[0].links.Ways(relay) {
+			sum += 4e6 + way.Lent
+		}
+		return sum
+	}
+	before := limits()
+	v.shore[0].links.SetPlan(planWith(onCarrier("a", 4e6, lowered), onCarrier("b", 4e6, lowered)))
+	if v.Run(time.Second); before <= lowered || limits() > lowered {
+		t.Errorf("its bearers could spend %d bytes, and then %d", before, limits())
+	}
+}
+
 func TestAnOwnPartGrowsIfItsCarrierHasTheBytes(t *testing.T) {
 	t.Parallel()
 	v := sail(t, 1, onCarrier("a", 4e6, 32e6), onCarrier("b", 4e6, 32e6))
