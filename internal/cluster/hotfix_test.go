@@ -115,11 +115,13 @@ func TestAHotfixLetsASmallUrgentDeployBeginFirst(t *testing.T) {
 	for name, c := range map[string]struct {
 		urgent           int64
 		rollback, paused bool
+		crashes          bool
 		want             string
 	}{
 		"a small one":         {urgent: 10, want: "fix"},
 		"most of the bytes":   {urgent: 200, want: "old"},
 		"one that is paused":  {urgent: 10, paused: true, want: "old"},
+		"one that crashes":    {urgent: 10, crashes: true, want: "old"},
 		"a rollback's hotfix": {urgent: 10, rollback: true, want: "fix"},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -134,7 +136,11 @@ func TestAHotfixLetsASmallUrgentDeployBeginFirst(t *testing.T) {
 			plain := func(*api.Submission) {}
 			save("old", 10, plain)
 			s.contact()
-			save("fix", c.urgent, func(d *api.Submission) { d.Priority = new(message.Urgent) })
+			save("fix", c.urgent, func(d *api.Submission) {
+				if d.Priority = new(message.Urgent); c.crashes {
+					d.Spec = intent(0, "fix", "APP=crash").Spec
+				}
+			})
 			if c.rollback {
 				save("next", 100, plain)
 				save("bad", 10, plain)

@@ -13,3 +13,5 @@ Not built: a third generation, with the settings at once and the urgent code lat
 **Cost.** The settings wait for that deploy's bytes, and the forecast counts them. So only a deploy that needs at most half of what the second generation does is awaited. A larger one would come hardly sooner by itself. One stored field, which 4.0 skips.
 
 **Test.** `TestAHotfixLetsASmallUrgentDeployBeginFirst`.
+
+**The first fix lost the hotfix.** A tester showed that it waited only until that deploy had begun, and then took its code untried. If that crashed, the sound settings were reverted with it. The hotfix now waits until the deploy has ended or stalled, and so goes onto the good release after a revert. The same test has that case.

@@ -102,11 +102,12 @@ func (v *View) Obstacle(intent message.Intent) (reason message.Reason, waits boo
 	return v.untimelyInGroup(intent)
 }
 
-// awaitsUrgent reports whether the deploy that a hotfix awaits has yet to begin, and lacks at most its intent and its release.
+// awaitsUrgent reports whether the deploy that a hotfix awaits has yet to begin, and lacks at most its intent and its release,
+// or is being tried. If the hotfix took that code untried, it would fail with it.
 func (v *View) awaitsUrgent(generation uint64) bool {
 	r := v.Record
 	if generation <= max(r.Generation, r.Floor.Generation) {
-		return false
+		return generation == r.Generation && r.Phase.InProgress() && !r.Behind() && !v.stalled()
 	}
 	at, filed := slices.BinarySearchFunc(r.Waiting, generation, app.ByGeneration)
 	if !filed {
@@ -137,9 +138,14 @@ func (v *View) yields(intent message.Intent) bool {
 	case intent.Rollback, !protected:
 		return true
 	}
+	return v.stalled()
+}
+
+// stalled reports whether the rollout has made no progress for too long.
+func (v *View) stalled() bool {
 	patience := StallAfter
-	if r.Version != nil {
-		patience += time.Duration(r.Version.Spec.Rollout.MinHealthy)
+	if version := v.Record.Version; version != nil {
+		patience += time.Duration(version.Spec.Rollout.MinHealthy)
 	}
 	return !v.waits(v.Place.Progressed + patience - v.Elapsed)
 }
