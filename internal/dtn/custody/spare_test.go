@@ -53,3 +53,19 @@ func TestIdleTimeRepeatsALargePatchOnlyOnceInAContact(t *testing.T) {
 		t.Errorf("the small patch was repeated %d times, and the large one %d", repeats(small), repeats(large))
 	}
 }
+
+// The trunk to relay 2 fails unheard. Relay 3 would say so only once its window to cluster 11 could no longer be met.
+func TestASmallUrgentPatchIsCopiedToAFarRelayOnACalmDay(t *testing.T) {
+	t.Parallel()
+	net := newNetwork(t, ample, repeated(300, 3,
+		window{a: 1, b: 2, start: 1, end: 11, delay: mars}, window{a: 2, b: 10, start: 40, end: 50}, window{a: 2, b: 3, start: 50, end: 55},
+		window{a: 1, b: 3, start: 60, end: 90, delay: mars}, window{a: 3, b: 11, start: 85, end: 100}, window{a: 3, b: 12, start: 120, end: 160}))
+	net.drop = func(_, to contact.Node, _ bundle.Bundle) bool { return to == 2 && net.Now() < minutes(12) }
+	fix := net.patch(7000)
+	for _, cluster := range []contact.Node{10, 11} {
+		net.ship(cluster, net.job("a", message.Urgent, fix))
+	}
+	net.runUntil(30)
+	net.ship(12, net.job("b", message.Routine, net.patch(150*mb)))
+	net.mustArrive(11, fix, 100)
+}

@@ -78,9 +78,17 @@ func (in *Input) hedges(peer *fleet.Site, jobs []*ranked, taken map[*pieces.Patc
 	// The ground would not hear of a copy from here in time, and would send its own. That
 	// is worth it only while routes fail.
 	copying := in.Fleet.Self == in.Fleet.Ground || !in.farFromGround(peer) || in.rescue() > mostRescue/3
-	leastWorth := 0.0
+	// A shared patch has the odds of its first job, but any of them may lose a window without it.
+	leastWorth, pressed := 0.0, map[*pieces.Patch]bool{}
 	if peer.Contact.Delay > fleet.Nearby {
 		leastWorth = oddsASecond / float64(peer.Contact.Rate) * (1 - in.rescue()/mostRescue)
+		for _, j := range jobs {
+			if peer.Reaches[j.Cluster.Node] && !in.early(peer, j.Cluster) {
+				for _, p := range j.Patches {
+					pressed[p] = true
+				}
+			}
+		}
 	}
 	for _, j := range jobs {
 		if !peer.Reaches[j.Cluster.Node] {
@@ -101,7 +109,7 @@ func (in *Input) hedges(peer *fleet.Site, jobs []*ranked, taken map[*pieces.Patc
 			add := func(d doubt, fresh, doubted bool) {
 				if len(d.pieces) > 0 && d.odds >= leastOdds {
 					// Each contact gives a piece that it could save a window one more try, however large its job is.
-					owed := fresh || !doubted && !early && (d.untried || d.odds >= pendingOdds) || d.overdue && d.untried
+					owed := fresh || !doubted && pressed[p] && (d.untried || d.odds >= pendingOdds) || d.overdue && d.untried
 					if len(j.lacking[i]) == 0 && len(presumed) == 0 {
 						d.odds *= deliveredOdds
 					}
