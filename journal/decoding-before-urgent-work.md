@@ -17,4 +17,22 @@ No field is new. A leader of 4.0 takes such a patch for a merged one that is too
 
 In `TestAnUrgentReleaseDoesNotWaitForTheDecodingOfEarlierOnes`, a fix behind 30 MB is 71 s late and not 280, for 163 MB on the links and not 60. If the trunk fails with half of the swift patch across, it is 320 s late.
 
-**What failed.** One late pair had waited six minutes for spare copies that were lost as its window opened late. Taking those for missed as soon as later pieces are accepted moved nothing on two draws, and was not committed.
+## Fresh draws
+These are simulated minutes with real costs, as `lab sim` scores them, at 00e00f41 or just before. They include [waiting for room](waiting-for-room.md) and [fewer repeats](idle-repeats.md). No promise broke.
+
+| | Urgent p99 | Urgent mean | Of that, decoding | Routine p99 | Mean of all | Link GB | Refused GB |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| `relay-full`, seeds 960101 to 960103: 4.0 | 26.7 | 1.86 | 0.85 | 36.5 | 30.9 | 1,587 | 6.9 |
+| Now | 13.6 | 1.47 | 0.31 | 25.7 | 30.8 | 1,506 | 2.2 |
+| `deep-ops`, seeds 950101 to 950103: 4.0 | 101 | 6.02 | 0.35 | 333 | 19.1 | 565 | 0.6 |
+| Now | 101 | 6.02 | 0.32 | 333 | 19.5 | 570 | 0.3 |
+
+The simulator prices a patch of over half its changed chunks as packed bytes, which a rough effort does not enlarge. That flatters the largest swift patches. On real processes, an upgrade of this program took 2.95 MB at the best effort, and its swift patch 8.3.
+
+**`relay-full` misses its goal of 7.** The latest pairs now wait for the last hop: 350 to 670 MB of earlier versions, at about 1 MB/s. A relay also sends the slow steps until it hears that they are passed, which can hold the next swift patch up for two minutes. Nearly all that is still refused is on the far trunks.
+
+**`deep-ops` gains nothing,** where the goal was 0.7. Half of its urgent mean is 25 of 1,745 pairs that are over an hour late. Of the 23 that were read, 22 needed 21 MB to 1.8 GB of patches after their floor, and lost a window by it. Those bytes cannot be left out without changing what runs, which is what [a hotfix](hotfix.md) is for.
+
+**What failed.** A site that had yet to report was taken to have two cores. So one draw of `ack-loss` sent 227 MB of swift patches of an image, which eight cores would have decoded in time, and its mean went from 54 to 67. Such a site is now taken to have all the cores that a patch can use.
+
+One late pair had waited six minutes for spare copies that were lost as its window opened late. Taking those for missed as soon as later pieces are accepted moved nothing on two draws, and was not committed.

@@ -14,6 +14,9 @@ These stand after the first stage on bugs. [The checks](checks-of-4.1.md) have t
 | An urgent rollback is saved within 2 s at 10,000 sites | 1.0 to 2.7 s beside most commands, 4.7 s beside `apply`, and 8.7 s beside a hotfix. One run, on four busy cores | Two readings are still on the loop. A wide hotfix is now overtaken, which was not timed again |
 | An urgent deploy shown in 5 s, at 40,000 sites and 300 submissions a second | [3.3 s, and 7.8 at worst](urgent-under-overload.md), in one run with three apps | No report is decided during a wide decision |
 | Half an hour there at five times the mean rate | Ten and a half minutes, with every row right | One run could take 15 minutes. An urgent deploy waited 37 s behind an urgent release to all |
+| `relay-full`: an urgent p99 of 7 minutes | [13.6, against 4.0's 26.7](decoding-before-urgent-work.md#fresh-draws) | Hundreds of megabytes of earlier versions on the last hop |
+| `deep-ops`: 0.7 of 4.0's urgent mean | [1.00](decoding-before-urgent-work.md#fresh-draws) | Earlier versions that do not fit their window |
+| `ack-loss`: 0.88 of 4.0's link bytes, and no later | [0.91, with a mean of 1.04](idle-repeats.md#fresh-draws) | One repeat is kept, since it can save a window |
 | The seeds draw own artifacts, and check that a refused request saved nothing | Not built | Tests of the ledger and of three replicas do |
 | One function says what a change of keys does | Only who stays admitted, and only for `keys revoke` | No time |
 | 20,000 drawn histories of keys | 7,000 on earlier commits, and 120 on the last rule | No time |

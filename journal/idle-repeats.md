@@ -18,4 +18,11 @@ These are the draws that it was chosen on, as link bytes and mean lateness over 
 
 The two draws of `storm` that lost most were read. Neither late group had gone without a repeat that it had before: the runs had parted earlier.
 
+## Fresh draws
+On `ack-loss`, seeds 970101 to 970112, all of this round's changes to scheduled links give 0.91 of 4.0's link bytes, where the goal was 0.88. The mean is 25.5 minutes against 24.5, and the urgent mean 12.1 against 10.4. The urgent p99 is 401 against 395. So "no later" is not shown.
+
+The four draws that lost most were played with each change in turn. In 970109 the loss, with 1.2 minutes of the urgent mean, is there at 1099a391 already, and was not traced. In 970105 every build differs. In 970111 [a swift patch](decoding-before-urgent-work.md) was at fault, which was mended, so that draw is no longer fresh. In 970106 the loss came with this rule, though no lost piece caused it. `storm` and `rush` were not played on fresh draws.
+
+The rest of the bytes are the one repeat, and first copies to a second relay.
+
 **What failed.** All but the last row lost a window in `TestIdleTimeRepeatsALargePatchOnALongLink`, where a link opens four minutes late. That costs hours, and idle time on a free link costs nothing, so the one repeat stays. None of those rows was committed.

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -147,7 +148,8 @@ func decodingOf(w *planning, e *edge, whole depot.Work) time.Duration {
 	if len(e.Largest) > 0 && e.Largest[0].Bytes > e.Patch.Size/2 {
 		return estimate.Apply
 	}
-	return estimate.ApplyOn(w.builds.DecodeCores(w.pair.Cluster))
+	// A site that has yet to say may have all the cores that the patch can use.
+	return estimate.ApplyOn(cmp.Or(w.builds.DecodeCores(w.pair.Cluster), int(estimate.Width)))
 }
 
 // shipsAsUrgent goes by the pair's last plan.

@@ -18,10 +18,12 @@ func TestAnUrgentReleaseDoesNotWaitForTheDecodingOfEarlierOnes(t *testing.T) {
 	for name, c := range map[string]struct {
 		plan, weather string
 		required      bool
+		manyFiles     bool
 		mostMB, late  float64
 	}{
 		"with room":            {plan: trunk + link(2, 3, 20000, 23000), mostMB: 180, late: 120},
 		"past a required one":  {plan: trunk + link(2, 3, 20000, 23000), required: true, mostMB: 180, late: 120},
+		"of many files":        {plan: trunk + link(2, 3, 20000, 23000), manyFiles: true, mostMB: 65, late: 400},
 		"in a short window":    {plan: trunk + link(2, 3, 20000, 20090), mostMB: 65, late: 400},
 		"on a paid trunk":      {plan: "#metered 1 2\n" + trunk + link(2, 3, 20000, 23000), mostMB: 65, late: 400},
 		"as the trunk closes":  {plan: link(1, 2, 0, 7240) + link(2, 3, 20000, 23000), mostMB: 65, late: 400},
@@ -29,13 +31,17 @@ func TestAnUrgentReleaseDoesNotWaitForTheDecodingOfEarlierOnes(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
+			kind, size := "binary", 120e6
+			if c.manyFiles { // which the site's machines decode side by side
+				kind, size = "image", 400e6
+			}
 			s, err := scenario.Files{
-				"fleet.yaml":     []byte("{ground: {node: 1}, relays: [{name: r, node: 2, storage: 1GB}], clusters: [{name: a, node: 3, machines: 1, quota: 10GB}]}"),
-				"scenario.yaml":  []byte("{name: swift, seed: 1, duration: 3h, drain: 11h, apps: [{name: web, size: 120000000, kind: binary, replicas: 1, preinstalled: [a]}]}"),
+				"fleet.yaml":     []byte("{ground: {node: 1}, relays: [{name: r, node: 2, storage: 1GB}], clusters: [{name: a, node: 3, machines: 8, quota: 10GB}]}"),
+				"scenario.yaml":  fmt.Appendf(nil, "{name: swift, seed: 1, duration: 3h, drain: 11h, apps: [{name: web, size: %.0f, kind: %s, replicas: 1, preinstalled: [a]}]}", size, kind),
 				"contacts.ionrc": []byte("a range +0 +50000 1 2 1\na range +0 +50000 2 3 1\n" + c.plan + later),
 				"weather.yaml":   []byte("{links: [], outages: [" + c.weather + "]}"), "faults.jsonl": nil,
-				"ops.jsonl": fmt.Appendf(nil, `{at: 1m, operator: o, op: deploy, app: web, version: 1, change: 0.25, clusters: [a], required: %t}
-{at: 2h, operator: o, op: deploy, app: web, version: 2, change: 0.001, clusters: [a], priority: urgent}`, c.required),
+				"ops.jsonl": fmt.Appendf(nil, `{at: 1m, operator: o, op: deploy, app: web, version: 1, change: %v, clusters: [a], required: %t}
+{at: 2h, operator: o, op: deploy, app: web, version: 2, change: 0.001, clusters: [a], priority: urgent}`, 30e6/size, c.required),
 			}.Parse("swift")
 			if err != nil {
 				t.Fatal(err)
