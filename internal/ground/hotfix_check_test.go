@@ -123,6 +123,7 @@ func imaged(t *testing.T, g *Ground) func(text string) digest.Sum {
 // storing is a stateful container with volumes and variables, written in the same way.
 func storing(text string) spec.App {
 	app := spec.App{Runtime: spec.Container, Stateful: true, Env: map[string]string{}}
+	app.Derived.FillsEnv = true
 	for _, word := range strings.Fields(text) {
 		if name, value, isVariable := strings.Cut(word, "="); isVariable {
 			app.Env[name] = value
@@ -151,8 +152,15 @@ func TestAHotfixMayNotSendTheOldImageToAnotherStore(t *testing.T) {
 		{"", "", "#2", "STORE=/lodestar/data/2", "STORE is new"},
 		{"/old", "", "/old #2", "STORE=/old", "STORE is new"},
 		{"", "STORE=/lodestar/data/db", "#2", "", "its spec.env.STORE names"},
+		{"", "V=17 STORE=$(LODESTAR_DATA)/$(V)", "#2", "V=18 STORE=$(LODESTAR_DATA)/$(V)", "moves from /lodestar/data/17"},
+		{"/old V=17", "STORE=/old/$(V)", "/old #2", "V=18 STORE=/old/$(V)", "moves from /old/17"},
+		{"/old", "DIR=/old STORE=$(DIR)/17", "/old #2", "DIR=/old STORE=$(DIR)/18", "moves from /old/17"},
+		{"/old", "STORE=/old/$(LODESTAR_APP)/17", "/old #2", "STORE=/old/$(LODESTAR_APP)/18", "STORE moves from"},
+		{"/old", "WAL=/old/17/rows.log", "/old #2", "WAL=/old/18/rows.log", "moves from /old/17/rows.log"},
 
 		{"/old", "STORE=/old/db", "/new", "STORE=/old/db/", ""},
+		{"/old", "STORE=/old/17", "/old #2", "V=17 STORE=/old/$(V)", ""},
+		{"/old", "V=1 LOG=/old/$(V).log", "/old #2", "V=2 LOG=/old/$(V).log", ""},
 		{"/old", "LOG=/old/audit.log", "/old/", "", ""},
 		{"/old", "", "/old #2", "LOG=/old/audit.log", ""},
 		{"/old", "LOG=/old/a.log STORE=/old/db", "/old #2", "LOG=/old/b.log STORE=/old/db DUMP=/old/db", ""},

@@ -7,7 +7,6 @@ import (
 	"path"
 	"regexp"
 	"slices"
-	"strings"
 )
 
 // A hotfix runs older code under the settings of newer code. If those say that the data is somewhere else, the older code
@@ -44,7 +43,10 @@ func CheckStores(a, old App, images Images) error {
 	}
 	for _, now := range during {
 		switch was := slices.IndexFunc(before, func(was place) bool { return was.field == now.field && !slices.Contains(during, was) }); {
-		case slices.Contains(before, now), !now.mayBeStore(had):
+		case slices.Contains(before, now):
+		case was >= 0 && liesIn(now.path, had) && now.isLogMovedFrom(before[was]):
+			return fmt.Errorf("%s moves from %s to %s, and that release may need the first, as a database needs its log", now.field, before[was].path, now.path)
+		case !now.mayBeStore(had):
 		case was >= 0:
 			return fmt.Errorf("%s moves from %s to %s, and that release may have its data at the first", now.field, before[was].path, now.path)
 		case slices.ContainsFunc(before, func(was place) bool { return was.path == now.path }):
@@ -93,17 +95,47 @@ func (p place) mayBeStore(stores []string) bool {
 	return liesIn(p.path, stores) && !slices.Contains([]string{".log", ".pid", ".sock", ".lock"}, path.Ext(p.path))
 }
 
+// isLogMovedFrom reports whether a log keeps its name in another directory, as it does when it is part of a store that moves.
+func (p place) isLogMovedFrom(was place) bool {
+	return path.Ext(p.path) == ".log" && path.Base(p.path) == path.Base(was.path)
+}
+
+// filledIn lists an app's settings and its image's variables, with their references filled in.
+// Of Lodestar's own variables, only the data directory is known. The others stand as ${NAME}.
+func filledIn(a App, image Image) []referrer {
+	env, variables := map[string]string{}, map[string]string{}
+	maps.Copy(env, image.Env)
+	maps.Copy(env, a.Env)
+	for _, r := range a.referrers() {
+		for _, name := range slices.DeleteFunc(r.names(), func(name string) bool { return !isOwnVariable(name) }) {
+			variables[name] = "${" + name + "}"
+		}
+	}
+	maps.Copy(variables, env)
+	variables["LODESTAR_DATA"], a.Derived.FillsEnv = ContainerData, true
+	variables = a.ExpandEnv(variables, image.Env)
+	a.Env = env
+	settings, left := a.referrers(), budget(MaxExpansion)
+	for i, r := range settings {
+		settings[i].text = left.expand(r.text, func(name string) (string, bool) {
+			if name == r.variable {
+				return image.Env[name], true
+			}
+			value, set := variables[name]
+			return value, set
+		})
+	}
+	return settings
+}
+
 // placesOf finds the paths within some directories that an app's settings name, or its image's variables do.
 // ContainerData stands for the data directory of any runtime.
 func placesOf(a App, image Image, dirs []string) (places []place) {
-	env := map[string]string{}
-	maps.Copy(env, image.Env)
-	maps.Copy(env, a.Env)
-	a.Env = env
+	settings := filledIn(a, image)
 	for _, dir := range slices.Compact(slices.Sorted(slices.Values(dirs))) {
 		within := regexp.MustCompile(`(^|:/|[^\w.-])(` + regexp.QuoteMeta(cmp.Or(dir, "/")) + `[^\s"',;:?&)]*)`)
-		for _, r := range a.referrers() {
-			for _, match := range within.FindAllStringSubmatch(strings.ReplaceAll(r.text, "$(LODESTAR_DATA)", ContainerData), -1) {
+		for _, r := range settings {
+			for _, match := range within.FindAllStringSubmatch(r.text, -1) {
 				found := place{r.field, path.Clean(match[2])}
 				_, isEntry := a.Files[found.path]
 				isHost := match[1] == ":/"
