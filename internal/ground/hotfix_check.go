@@ -23,6 +23,14 @@ type hotfixed struct {
 	secrets       []string
 	// own is the release that the fix brings, if any, which is inspected by itself.
 	own digest.Sum
+	// unheard may have replaced release since the cluster's report.
+	unheard []deployed
+}
+
+// deployed is a release with its settings.
+type deployed struct {
+	Release digest.Sum
+	Spec    spec.App
 }
 
 func (h hotfixed) ofCode() bool { return !h.own.IsZero() }
@@ -41,9 +49,13 @@ func (g *Ground) hotfixedReleases(submit ledger.Submit) (all []hotfixed) {
 		}
 		fix.next, fix.own = submission.ReleaseFor(cluster), submission.Hotfix.ReleaseFor(cluster)
 		fix.release, fix.old = g.ledger.Running(cluster, submission.App)
-		if !fix.release.IsZero() {
-			all = append(all, fix)
+		if fix.release.IsZero() {
+			continue
 		}
+		for _, step := range g.ledger.Pair(cluster, submission.App).Unheard(submission.Spec) {
+			fix.unheard = append(fix.unheard, deployed{step.Release, g.ledger.OriginOf(cluster, submission.App, step).SpecOn(cluster)})
+		}
+		all = append(all, fix)
 	}
 	return all
 }
@@ -58,11 +70,17 @@ func (g *Ground) checkHotfixed(all []hotfixed) (declared []string, _ *api.Error)
 		file := fix.settings
 		fix.settings = file.WithoutVolumes(declared)
 		app, fits := fix.settings.Onto(fix.old)
-		key := digest.Of(wire.Encode([]any{fix.release, fix.own, fix.next, fix.level, fix.old, fix.settings, fix.secrets}))
-		if !fits || checked[key] {
+		key := digest.Of(wire.Encode([]any{fix.release, fix.own, fix.next, fix.level, fix.old, fix.settings, fix.secrets, fix.unheard}))
+		if checked[key] {
 			continue
 		}
 		checked[key] = true
+		if refusal := fix.checkUnheard(file, imageOf); refusal != nil {
+			return nil, refusal
+		}
+		if !fits {
+			continue
+		}
 		err := spec.CheckOnto(fix.settings, fix.old, fix.secrets)
 		if err == nil && app.Stateful {
 			err = spec.CheckStores(file, fix.old, fix.images(imageOf))
@@ -81,6 +99,20 @@ func (g *Ground) checkHotfixed(all []hotfixed) (declared []string, _ *api.Error)
 		}
 	}
 	return declared, nil
+}
+
+// checkUnheard is spec.CheckStores on each release that the settings may find running instead. Code replaces none of those.
+func (h hotfixed) checkUnheard(file spec.App, imageOf func(digest.Sum) spec.Image) *api.Error {
+	for _, other := range h.unheard {
+		h.release, h.old = other.Release, other.Spec
+		if h.ofCode() || !file.IsLike(h.old) {
+			continue
+		}
+		if err := spec.CheckStores(file, h.old, h.images(imageOf)); err != nil {
+			return api.Errorf(api.Invalid, "the hotfix, on release %s, which %s may run by now: %v; change the file, or deploy with no hotfix", h.release.Short(), h.cluster, err)
+		}
+	}
+	return nil
 }
 
 // onlyDeclared lists the volumes of the deploy's file that each running release has from its image, and not from its own file.

@@ -2,6 +2,7 @@ package ground
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -211,5 +212,27 @@ func TestAClusterTakesAHotfixThatListsAVolumeOfTheRunningImage(t *testing.T) {
 	first, second := d.Intent(pair, pair.Steps[1]), d.Intent(pair, pair.Steps[2])
 	if err := spec.CheckOnto(first.Spec, old.Spec, nil); err != nil || len(second.Spec.Volumes) != 1 {
 		t.Errorf("the cluster's check gives %v, and the second generation has the volumes %v", err, second.Spec.Volumes)
+	}
+}
+
+func TestTheGroundChecksAHotfixOnAnImageThatIsOnItsWay(t *testing.T) {
+	for store, refused := range map[string]bool{"/data/17": false, "/data/18": true} {
+		d := lt.New()
+		g := &Ground{ledger: d.Ledger}
+		old, unheard, fix := lt.Deploy(1, "a"), lt.Deploy(2, "a"), lt.Deploy(3, "a")
+		old.Spec, unheard.Spec = storing("STORE=/data/17 ALLOW=/"), storing("ALLOW=/ STORE="+store)
+		fix.Spec, fix.Hotfix = storing("STORE=/data/17 ALLOW=/public"), &api.Hotfix{}
+		d.Report("a", d.Submit(old).Number, message.Running, 1)
+		d.Submit(unheard)
+		id, open := imaged(t, g)("/data"), g.config.Open
+		g.config.Open = func(digest.Sum) (*release.Manifest, release.Source, error) { return open(id) }
+		if _, refusal := g.checkHotfixed(g.hotfixedReleases(ledger.Submit{Submission: fix})); (refusal != nil) != refused {
+			t.Errorf("with the store at %s meanwhile, the check gives %v", store, refusal)
+		}
+		d.Submit(fix)
+		steps := d.Pair("a", lt.App).Steps
+		if checked := steps[len(steps)-2].Hotfix.Replaces; !slices.Contains(checked, lt.Release(2).Short()) {
+			t.Errorf("the hotfix is said to be checked on %v alone", checked)
+		}
 	}
 }

@@ -600,6 +600,8 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A hotfix started the old image on an empty store, and its writes were lost](hotfix-sends-the-old-image-to-another-store.md)
 - [A hotfix with its own code started on an empty store, and two sound hotfixes were refused](hotfix-of-code-starts-on-an-empty-store.md)
 - [A hotfix started old code on an empty store whose path was made of a variable](hotfix-of-a-variable-moves-the-store.md)
+- [A container's hotfix never began on an image that the ground had not heard of](hotfix-never-begins-on-an-unheard-image.md)
+- [The ground sent back an older dump, or a retired site's](ground-sends-back-the-wrong-dump.md)
 - [A removal deleted its last backup at work, if the install takes one too](removal-deletes-a-backup-that-installs-make.md)
 - [A virtual machine that an install made held up every upgrade, and the removal](standing-custom-hook-holds-up-upgrades.md)
 - [A rollback skipped its down migration in silence, because of a custom hook](rollback-drops-its-hooks-for-a-custom-one.md)

@@ -40,13 +40,27 @@ func (b Box) newest() message.CrateMark {
 	return slices.MaxFunc([]message.CrateMark{b.Earlier, b.Last.Label.Mark()}, message.CrateMark.Compare)
 }
 
+// newestKnown lies just above the newest that has come, if the cluster's report tells of a later one that has not.
+func (b Box) newestKnown(reported []message.BoxStatus, came func(string, digest.Short) (digest.Sum, bool)) message.CrateMark {
+	mark := b.newest()
+	for _, status := range reported {
+		if status.Box != b.Name() || status.Files == 0 || status.Newest < b.Last.Label.Taken {
+			continue
+		}
+		if _, isHome := came(b.Cluster, status.Ends[1]); !isHome {
+			mark.Order++
+		}
+	}
+	return mark
+}
+
 // mostMarks bounds an epoch's.
 const mostMarks = 256
 
 // newestCrates is for a cluster that has lost its disks, and would otherwise restore a replica from an older file, or from none.
-func (l *Ledger) newestCrates(cluster string) (marks []message.CrateMark) {
-	for box := range l.Boxes(cluster) {
-		marks = append(marks, box.newest())
+func (l *Ledger) newestCrates(site *Site) (marks []message.CrateMark) {
+	for box := range l.Boxes(site.Name) {
+		marks = append(marks, box.newestKnown(site.Report.Boxes, l.Came))
 	}
 	slices.SortStableFunc(marks, message.CrateMark.Compare)
 	if len(marks) <= mostMarks {

@@ -171,6 +171,24 @@ func TestAnEpochMarksTheNewestCrateThatHasCome(t *testing.T) {
 	}
 }
 
+func TestAnEpochMarksACrateThatIsKnownToBeOnItsWay(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		waiting     int
+		taken, want int64
+	}{"a later one": {2, 20, 5}, "the one that has come": {1, 10, 4}, "an earlier one": {2, 9, 4}} {
+		d := lt.New()
+		label := message.Crate{Release: lt.Release(1), Box: lt.Box, Order: 4, Taken: 10, Files: 1}
+		d.Do(ledger.Command{Crate: &ledger.Heard[ledger.Crate]{Cluster: "a", Body: ledger.Crate{Label: label}}})
+		d.Do(epochRequest(d, 100, 1))
+		site, id := d.Site("a"), lt.Release(c.waiting).Short()
+		site.Report.Boxes = []message.BoxStatus{{Box: lt.Box, Files: 1, Oldest: c.taken, Newest: c.taken, Ends: [2]digest.Short{id, id}}}
+		if marks := d.Epoch(site, site.Offers[0]).Newest; len(marks) != 1 || marks[0].Order != c.want {
+			t.Errorf("if the report has %s waiting, the marks are %+v", name, marks)
+		}
+	}
+}
+
 func TestAnEpochBoundsTheNewestCrateOfEveryBox(t *testing.T) {
 	t.Parallel()
 	const boxes = 300
