@@ -659,6 +659,7 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 
 ## Kubernetes
 - [A rollback left out its Jobs behind a hook that serves, and a removal deleted its post-delete backup](custom-hooks-of-rollbacks-and-removals.md)
+- [A rollback made no backup if the last said that it was ready](rollback-makes-no-backup-beside-a-ready-one.md)
 - [A takeover, a handover or an older server refused what 4.0 had begun to write](adapted-charts-meet-the-server.md)
 - [A hotfix was running, and the chart's old value still won](hotfix-leaves-the-charts-value.md)
 - [A rollback wrote an upgrade's custom hook, and other hooks were passed over](rollback-writes-custom-hooks.md)

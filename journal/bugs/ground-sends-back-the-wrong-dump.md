@@ -6,8 +6,8 @@
 
 **Cause.** An epoch's mark was the newest crate that had come home under the site's name. That was harmless while nothing sent it back.
 
-**Fix.** The mark lies just above that crate if the last report tells of a later one that has not come. The replica then waits, and gets the later one if it still arrives. No crate is sent back that is from before the site's first generation of the app.
+**Fix.** The mark lies just above that crate if the last report tells of a later one that has not come. The replica then waits. No crate is sent back that is from before the site's first generation of the app.
 
-**Cost.** A report does not have a crate's order. So if several were on their way and only an earlier one arrives, that is loaded. The fix had no tester.
+**Cost.** A report does not have a crate's order. So if several were on their way and only an earlier one arrives, that is loaded. In one run the later crate came home from a relay, and the replica still waited a minute later; the site asks again only at doubling intervals. The fix had no tester.
 
 **Tests.** `TestAnEpochMarksACrateThatIsKnownToBeOnItsWay` and `TestNoCrateFromBeforeASiteHadItsAppIsSentBack`.

@@ -378,6 +378,32 @@ func TestARollbackRunsItsJobsBehindAHookThatServes(t *testing.T) {
 	}
 }
 
+func TestARollbackMakesItsOwnBackupThoughTheLastSaysItIsReady(t *testing.T) {
+	chart := func(version string) []string {
+		const annotations = "helm.sh/hook-weight: '-5', helm.sh/hook-delete-policy: before-hook-creation"
+		return []string{settings("v: " + version), customHook("post-install,post-upgrade,pre-rollback", annotations, version), hook("down", "pre-rollback", "")}
+	}
+	for _, ends := range []bool{true, false} {
+		o := operated{newFake(), t}
+		o.deploys(1, chart("one")...)
+		o.deploys(2, chart("two")...)
+		last := o.objects[theHook]
+		pod := o.gives(last, "v1", "Pod", "dump", kube.Object{"restartPolicy": "Never"})
+		o.set(theHook, []any{map[string]any{"type": "Ready", "status": "True"}}, "status", "conditions")
+		back, checks := step{name: "back", generation: 3, manifests: chart("one")}.desired(), 0
+		back.Deadline = 90 * time.Second // so its hooks have 30 checks
+		err := o.pursues(back, func() {
+			checks++
+			if ends && checks == 6 && o.has(pod) {
+				o.set(pod.Ref(), "Succeeded", "status", "phase")
+			}
+		})
+		if err != nil || len(o.ran) != 1 || o.has(last) == ends {
+			t.Errorf("with a pod that ends (%v), got %v after %v ran; the last backup was kept: %v", ends, err, o.ran, o.has(last))
+		}
+	}
+}
+
 func TestARollbackWaitsForItsOwnBackupAfterASlowJob(t *testing.T) {
 	chart := func(version string) []string {
 		return []string{settings("v: " + version), hook("drain", "pre-rollback", "slow: 'yes'"), customHook("pre-rollback", "helm.sh/hook-weight: '2'", version), hook("down", "pre-rollback", "helm.sh/hook-weight: '3'")}

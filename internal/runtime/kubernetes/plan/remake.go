@@ -55,7 +55,9 @@ func remakes(p *planner, hook, live kube.Object) bool {
 		return true
 	}
 	work, _ := p.workOf(live) // clearForHook meets the error again
-	return vetRemaking(p, hook, live) == nil && !work.serves
+	// A backup may say that it is ready while it is still at work.
+	mayEnd := !work.lasts && p.inv.Change.Event == rollback && !hasOutwaited(p, live, kube.ErrNotYet)
+	return vetRemaking(p, hook, live) == nil && (!work.serves || mayEnd)
 }
 
 // vetRemaking refuses to delete an object for its successor, if nobody may have expected that.

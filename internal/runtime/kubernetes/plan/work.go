@@ -17,6 +17,8 @@ type customWork struct {
 	owned kube.Ref
 	// serves is set if the hook may be a part of the app, and such a workload is not meant to end.
 	serves bool
+	// lasts is set if that is known from the workload itself, and not only from the hook's saying that it is ready.
+	lasts bool
 }
 
 // workOf goes by the workloads under a hook and, unless it may be a database, by its status.
@@ -26,6 +28,7 @@ func (r *reader) workOf(hook kube.Object) (work customWork, _ error) {
 	for _, workload := range workloads {
 		if !kube.IsOver(workload) {
 			work.owned, work.serves = workload.Ref(), work.serves || (!kube.Ends(workload) || saysReady) && !isOneOff(hook)
+			work.lasts = work.lasts || !kube.Ends(workload)
 		} else if work.progress != kube.Succeeded { // a failure may have been tried again
 			work.progress = kube.ProgressOf(workload)
 		}
