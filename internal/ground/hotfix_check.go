@@ -52,7 +52,8 @@ func (g *Ground) hotfixedReleases(submit ledger.Submit) (all []hotfixed) {
 		if fix.release.IsZero() {
 			continue
 		}
-		for _, step := range g.ledger.Pair(cluster, submission.App).Unheard(submission.Spec) {
+		pair := g.ledger.Pair(cluster, submission.App)
+		for _, step := range ledger.Unheard(pair.Steps, pair.Reported().Generation, submission.Spec) {
 			fix.unheard = append(fix.unheard, deployed{step.Release, g.ledger.OriginOf(cluster, submission.App, step).SpecOn(cluster)})
 		}
 		all = append(all, fix)

@@ -226,13 +226,13 @@ func (l *Ledger) replaceable(pair *Pair, base Step) []digest.Short {
 
 // Unheard lists the deploys that a cluster may have begun since its report, and on whose images the ground checks
 // a stateful container's hotfix. The cluster can check any other app's itself.
-func (p *Pair) Unheard(app spec.App) []Step {
+func Unheard(steps []Step, reported uint64, app spec.App) []Step {
 	if !app.Stateful || app.Runtime != spec.Container {
 		return nil
 	}
-	return lastOf(slices.DeleteFunc(slices.Clone(p.Steps), func(s Step) bool {
-		return s.Origin == 0 || p.Begun(s) || s.Settled() || s.deferred()
-	}), mostReplaced-2)
+	return slices.DeleteFunc(slices.Clone(steps), func(s Step) bool {
+		return s.Origin == 0 || s.Generation <= reported || s.Settled() || s.deferred()
+	})
 }
 
 // Misfits reports whether a step is a fix that cannot begin, since its cluster has reported newer code than it was built on.
@@ -261,7 +261,7 @@ func (l *Ledger) hotfixStep(pair *Pair, submit Submit, generation Generation) St
 		}
 		if running, known := l.reportedRunning(pair); known && submission.Action == api.Deploy && submission.Spec.Stateful {
 			hotfix.Replaces = []digest.Short{running.Release.Short(), second.Release.Short()}
-			for _, step := range pair.Unheard(submission.Spec) {
+			for _, step := range Unheard(pair.Steps, pair.Reported().Generation, submission.Spec) {
 				hotfix.Replaces = append(hotfix.Replaces, step.Release.Short())
 			}
 		}
