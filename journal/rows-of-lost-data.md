@@ -15,3 +15,7 @@ What was done about each in the second stage of 4.1. Those that were mended have
 - **Give the twentieth only to urgent work.** It is one line, and right. But it refuses every routine deploy to a silent site after a restore, even of one script, which the manual's steps make.
 - **A small fixed allowance for routine work** would pass the case, and still pass the quota.
 - **Save the deploy, and hold its bytes until the first report.** That keeps the quota, and refuses nothing. But a saved deploy may then have no room, which no status, forecast or command knows of today, and a site that only hears would never get it. This is the one to build.
+
+## What two fixes cost, and why they stay
+- **A job waits for a machine that had answered after the loss.** Only the leader of the time knows that it had. Recording `Run.Declared` once all have answered would mend it, but that also orders runs and decides whether a clock may be slow, so it needs a tester. The wait raises an alert, and the old bug ran a job twice at once.
+- **A needed release loses its probation** after its successor is rolled back. The old bug took an app back from under one that stayed, even to code from before a migration.

@@ -169,6 +169,22 @@ func TestARollbackOrAPurgeThatCouldDoNothingInTimeWaitsForTheFreeze(t *testing.T
 	}
 }
 
+func TestAStagedDeployThatMayBreakAFreezeLetsNoLatePurgeIntoIt(t *testing.T) {
+	t.Parallel()
+	for _, paused := range []bool{false, true} {
+		s, later := newSite(t, 1, 1), unhooked(stateful(4, 1))
+		s.install(unhooked(stateful(1, 1)))
+		s.beginWhileOff(message.Intent{App: web, Generation: 3, Remove: true, Purge: true})
+		later.BreaksFreeze, later.Paused = true, paused
+		if !paused {
+			later.NotBefore = s.leader().now() + 8*3600
+		}
+		s.deploy(later)
+		s.Run(time.Hour)
+		equal(t, "whether the data is there", s.machines[0].data[web], true)
+	}
+}
+
 func TestFilesThatWaitedForAHoldRestartNoUserInAFreeze(t *testing.T) {
 	t.Parallel()
 	s, next := withModel(t, intent(1, "a")), filesOf(model, 2, "m2")

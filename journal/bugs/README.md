@@ -397,6 +397,7 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 ## Rollouts, reverts and holds
 - [A failed commit took an app back from under one that stayed](failed-commit-takes-an-app-from-under-another.md)
 - [A late deploy, rollback or purge still acted in a freeze](late-generation-acts-in-a-freeze.md)
+- [A staged deploy's leave let a late purge into a freeze](staged-leave-lets-a-purge-into-a-freeze.md)
 - [Power cuts opened a wave for a release that always crashes](power-cuts-open-a-wave.md)
 - [An upgrade that could do nothing before a freeze ran its migration inside it](late-rollout-runs-in-a-freeze.md)
 - [A freeze fell between a migration and the app that needed it](freeze-cuts-a-group-in-two.md)

@@ -59,7 +59,7 @@ func (c *Clock) awaitsAgain(v *place.View, calendar message.Calendar, rolled spe
 	}
 	for _, later := range r.Waiting {
 		// These cannot pass a required generation, or a removal.
-		if (r.Required || r.Phase == app.Removing) && later.BreaksFreeze {
+		if (r.Required || r.Phase == app.Removing) && later.BreaksFreeze && !later.Paused && c.Reached(later.NotBefore) {
 			return 0, false
 		} else if r.Required && later.Rollback {
 			work.Window = spec.Window{}
