@@ -89,11 +89,9 @@ func (r *recalls) take(node contact.Node, cluster string, bill message.Waybill) 
 // choose is the newest crate of the first box for which one will do. It is zero if there is none.
 func (r *recalls) choose(site *siteRecall) (newest message.Crate) {
 	for _, mark := range site.bill.Recall.Wanted {
-		pair := r.g.ledger.Pair(site.cluster, mark.Box.App)
-		if pair == nil {
-			continue
+		if pair := r.g.ledger.Pair(site.cluster, mark.Box.App); pair != nil {
+			mark.Generation = max(mark.Generation, pair.Since) // earlier crates are those of a retired site with this name
 		}
-		mark.Generation = max(mark.Generation, pair.Since) // earlier crates are those of a retired site with this name
 		for kept := range r.g.ledger.Crates(site.cluster, mark.Box, 0) {
 			label := kept.Label
 			if label.Order >= mark.Order && label.Generation >= mark.Generation && (newest.Release.IsZero() || label.Compare(newest) > 0) {

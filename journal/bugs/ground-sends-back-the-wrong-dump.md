@@ -8,6 +8,6 @@
 
 **Fix.** The mark lies just above that crate if the last report tells of a later one that has not come. The replica then waits. No crate is sent back that is from before the site's first generation of the app.
 
-**Cost.** A report does not have a crate's order. So if several were on their way and only an earlier one arrives, that is loaded. In one run the later crate came home from a relay, and the replica still waited a minute later; the site asks again only at doubling intervals. The fix had no tester.
+**Cost.** A report does not have a crate's order. So if several were on their way and only an earlier one arrives, that is loaded. In one run the later crate came home from a relay, and the replica still waited a minute later; the site asks again only at doubling intervals. A box whose app is not on the site still gets its crate back, as seed 21001261 needs, be that a retired site's. The fix had no tester.
 
 **Tests.** `TestAnEpochMarksACrateThatIsKnownToBeOnItsWay` and `TestNoCrateFromBeforeASiteHadItsAppIsSentBack`.
