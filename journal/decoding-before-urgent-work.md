@@ -13,7 +13,7 @@
 
 It is made only if it should save a minute and a quarter of the wait. No link on the way may be paid for or have bearers, and urgent and routine work must leave three tenths of each contact free. No relay may have had the chance to deliver the steps unheard. It passes over no required generation. A step counts as one unit if one file has over half of its bytes, which the catalogue records already. The simulator now reports that file for a program, as a real depot does, and charges what it did.
 
-No field is new. A leader of 4.0 takes such a patch for a merged one that is too large to choose. A cluster of 4.0 builds by it too, but goes on decoding the other and tells its relay late.
+No field is new. A leader of 4.0 takes such a patch for a merged one, which it chooses only where it has no smaller. A cluster of 4.0 builds by it too, but goes on decoding the other and tells its relay late.
 
 In `TestAnUrgentReleaseDoesNotWaitForTheDecodingOfEarlierOnes`, a fix behind 30 MB is 71 s late and not 280, for 163 MB on the links and not 60. If the trunk fails with half of the swift patch across, it is 320 s late.
 

@@ -324,6 +324,7 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A build that had arrived crossed again at its deploy](arrived-build-crossed-again.md)
 - [A half-sent upgrade began again after a fix](passed-upgrade-began-again.md)
 - [An urgent rollback of 7 kB lost a window for want of a spare copy](small-urgent-patch-had-no-spare-copy.md)
+- [A site was sent another's swift patch in place of its own](swift-patch-went-to-another-site.md)
 
 ## Carried media
 - [A release that was lost at both ends failed every export](export-fails-for-a-lost-release.md)

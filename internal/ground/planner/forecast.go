@@ -171,7 +171,7 @@ func forecastOf(o schedule.Outlook, building bool) Forecast {
 // PatchSize is that of the smallest patch in the catalogue from one release to another.
 func (p *Planner) PatchSize(base, target digest.Sum) (size int64, known bool) {
 	for _, e := range p.byTarget[target.Short()] {
-		if e.From == base.Short() && !e.Repair && (!known || e.Patch.Size < size) {
+		if e.From == base.Short() && !e.Repair && !e.isSwift() && (!known || e.Patch.Size < size) {
 			size, known = e.Patch.Size, true
 		}
 	}

@@ -521,3 +521,14 @@ func TestRaisingALevelBuildsNothingAgain(t *testing.T) {
 		t.Fatalf("shipped %s, after building %v", r.shipped(10), r.built)
 	}
 }
+
+func TestNoClusterIsSentAnothersSwiftPatchInPlaceOfItsOwn(t *testing.T) {
+	r := newRig(t, map[string]int64{"a>c": 5 * mb})
+	a, c := r.release("a"), r.release("c")
+	patch := message.Patch{ID: r.release("swift"), Size: 15 * mb, Target: c.Short(), Bases: []digest.Short{a.Short()}}
+	r.planner.propose(command{Add: &edge{Key: "another's" + swiftSuffix, Patch: patch, From: a.Short(), Merged: true, Hurried: true}}, nil)
+	r.Run(time.Second)
+	if got := r.ship(r.demand(10, "a", "c:routine")); got != "routine [a>c]" {
+		t.Errorf("shipped %q", got)
+	}
+}

@@ -22,6 +22,7 @@ const (
 	leastSwiftGain, swiftShare = time.Minute, 0.75
 )
 
+// isSwift keeps an edge off every path. It is several times as large as need be, and was weighed only for the links of those that ordered it.
 func (e *edge) isSwift() bool { return strings.HasSuffix(e.Key, swiftSuffix) }
 
 // swiftPatches has each by the step of the path that it goes before.
@@ -71,7 +72,7 @@ func swiftOver(w *planning, steps []*edge) (at int, _ *edge) {
 	target := steps[len(steps)-1].Patch.Target
 	for _, e := range w.byTarget[target] {
 		at := slices.IndexFunc(steps, func(step *edge) bool { return step.From == e.From })
-		if e.isSwift() && at >= 0 && !slices.Contains(steps, e) && w.usable(e) && w.pair.shipsAsUrgent(e) {
+		if e.isSwift() && at >= 0 && w.usable(e) && w.pair.shipsAsUrgent(e) {
 			return at, e
 		}
 	}
