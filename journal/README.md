@@ -236,6 +236,8 @@ To learn the design, begin with [custody](custody-by-state.md), [scheduling](sch
 - [Tests that were replaced since 3.1](tests-replaced-since-3.1.md)
 - [Proving a refactoring, and guarding the shape](hashes-and-shape.md)
 - [Where the time of a delivery goes](where-the-time-goes.md)
+- [A day of the whole fleet, and where its time goes](the-full-day.md)
+- [The site of 200, before and after the work on speed](the-site-of-200.md)
 - [The checks of 4.0](checks-of-4.0.md)
 - [The checks of 4.1](checks-of-4.1.md)
 - [The goals that were missed](goals.md)

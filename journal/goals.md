@@ -17,6 +17,8 @@ These stand after the first stage on bugs. [The checks](checks-of-4.1.md) have t
 | `relay-full`: an urgent p99 of 7 minutes | [13.6, against 4.0's 26.7](decoding-before-urgent-work.md#fresh-draws) | Hundreds of megabytes of earlier versions on the last hop |
 | `deep-ops`: 0.7 of 4.0's urgent mean | [1.00](decoding-before-urgent-work.md#fresh-draws) | Earlier versions that do not fit their window |
 | `ack-loss`: 0.88 of 4.0's link bytes, and no later | [0.91, with a mean of 1.04](idle-repeats.md#fresh-draws) | One repeat is kept, since it can save a window |
+| 200 machines: an install, an upgrade and an edit in 3, 5 and 6 times the limit, with 2 as the aim | [2.0, 6.1 and 3.9](the-site-of-200.md), against 4.0's 2.6, 7.7 and 12 on the same computers. One upgrade of three took 9.8 | A line moves at 15 to 20 MB/s, files are laid out only afterwards, each machine fetches the whole manifest, and one stalled disk holds up its line |
+| The brief's fleet at real sizes | [A day with every promise kept](the-full-day.md), at a fifteenth of the sizes and 90 times the speed | A ground replica would need about 340 GB, and had 25 |
 | The seeds draw own artifacts, and check that a refused request saved nothing | Not built | Tests of the ledger and of three replicas do |
 | One function says what a change of keys does | Only who stays admitted, and only for `keys revoke` | No time |
 | 20,000 drawn histories of keys | 7,000 on earlier commits, and 120 on the last rule | No time |
