@@ -115,13 +115,16 @@ func TestAHotfixLetsASmallUrgentDeployBeginFirst(t *testing.T) {
 	for name, c := range map[string]struct {
 		urgent           int64
 		rollback, paused bool
-		crashes          bool
+		crashes, slow    bool
+		staged           bool
 		want             string
 	}{
 		"a small one":         {urgent: 10, want: "fix"},
 		"most of the bytes":   {urgent: 200, want: "old"},
 		"one that is paused":  {urgent: 10, paused: true, want: "old"},
 		"one that crashes":    {urgent: 10, crashes: true, want: "old"},
+		"a long minHealthy":   {urgent: 10, slow: true, want: "fix"},
+		"a staged removal":    {urgent: 10, staged: true, want: "fix"},
 		"a rollback's hotfix": {urgent: 10, rollback: true, want: "fix"},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -139,6 +142,8 @@ func TestAHotfixLetsASmallUrgentDeployBeginFirst(t *testing.T) {
 			save("fix", c.urgent, func(d *api.Submission) {
 				if d.Priority = new(message.Urgent); c.crashes {
 					d.Spec = intent(0, "fix", "APP=crash").Spec
+				} else if c.slow {
+					d.Spec.Rollout.MinHealthy, d.Spec.Rollout.Deadline = spec.Duration(20*time.Hour), spec.Duration(30*time.Hour)
 				}
 			})
 			if c.rollback {
@@ -152,6 +157,10 @@ func TestAHotfixLetsASmallUrgentDeployBeginFirst(t *testing.T) {
 				pause, _ := s.ground.Pin(lt.Admin, api.Steering{Verb: api.Pause, App: web, Generation: 2, Targets: lt.On("a")})
 				s.do(pause)
 			}
+			hotfix := s.ground.Pair("a", web).Newest().Generation - 1
+			if c.staged {
+				s.do(ledger.Command{Submit: &ledger.Submit{Submission: api.Submission{Action: api.Remove, App: web, Targets: lt.On("a"), NotBefore: time.Date(2100, 1, 1, 0, 0, 0, 0, time.UTC)}}})
+			}
 			pair := s.ground.Pair("a", web)
 			for _, step := range slices.Backward(pair.Unsent()) {
 				s.send(s.ground.IntentToSend(pair, *step))
@@ -160,7 +169,7 @@ func TestAHotfixLetsASmallUrgentDeployBeginFirst(t *testing.T) {
 			if pair.Steps[1].Among(pair.Shipped()) && !c.paused {
 				s.build(releaseOf("fix"))
 			}
-			s.expect(pair.Newest().Generation-1, message.Running)
+			s.expect(hotfix, message.Running)
 			equal(t, "the release under the hotfix", s.status().Release, releaseOf(c.want).Short())
 			s.contact()
 			s.expectRunning("next next next")

@@ -18,6 +18,9 @@ import (
 // newer generation displaces it after all.
 const StallAfter = 15 * time.Minute
 
+// urgentTrial is how long a hotfix waits for the deploy that it awaits to make progress, whatever its minHealthy.
+const urgentTrial = 3 * time.Minute
+
 // View is what the leader knows that bears on one app's turns, at one moment.
 type View struct {
 	Clock
@@ -107,7 +110,7 @@ func (v *View) Obstacle(intent message.Intent) (reason message.Reason, waits boo
 func (v *View) awaitsUrgent(generation uint64) bool {
 	r := v.Record
 	if generation <= max(r.Generation, r.Floor.Generation) {
-		return generation == r.Generation && r.Phase.InProgress() && !r.Behind() && !v.stalled()
+		return generation == r.Generation && r.Phase.InProgress() && !r.Behind() && v.waits(v.Place.Progressed+urgentTrial-v.Elapsed)
 	}
 	at, filed := slices.BinarySearchFunc(r.Waiting, generation, app.ByGeneration)
 	if !filed {
@@ -133,19 +136,14 @@ func (v *View) yields(intent message.Intent) bool {
 		} // it has been waived, and may still finish unless it stalls
 	case intent.Remove, v.Others.Outrun():
 		return true
-	case r.Phase == app.Rolling && !intent.Rollback && nearlyDone(v.Place):
+	case r.Phase == app.Rolling && !intent.Rollback && intent.Hotfix.Awaited() != r.Generation && nearlyDone(v.Place):
 	case r.Phase == app.Rolling && r.Good == nil: // there would be nothing to turn back to
 	case intent.Rollback, !protected:
 		return true
 	}
-	return v.stalled()
-}
-
-// stalled reports whether the rollout has made no progress for too long.
-func (v *View) stalled() bool {
 	patience := StallAfter
-	if version := v.Record.Version; version != nil {
-		patience += time.Duration(version.Spec.Rollout.MinHealthy)
+	if r.Version != nil {
+		patience += time.Duration(r.Version.Spec.Rollout.MinHealthy)
 	}
 	return !v.waits(v.Place.Progressed + patience - v.Elapsed)
 }
