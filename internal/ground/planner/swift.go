@@ -20,6 +20,8 @@ const (
 	swiftSuffix = "~"
 	// It must save leastSwiftGain, and bring the wait down to swiftShare.
 	leastSwiftGain, swiftShare = time.Minute, 0.75
+	// swiftReview is how soon one is recalled that a new plan leaves no room for.
+	swiftReview = time.Minute
 )
 
 // isSwift keeps an edge off every path. It is several times as large as need be, and was weighed only for the links of those that ordered it.
@@ -41,6 +43,7 @@ func swiftPatches(w *planning) map[int]*edge {
 		}
 		if at, e := swiftOver(w, w.path[from:to+1]); e != nil {
 			swift[from+at], w.pair.weighed = e, append(w.pair.weighed, e)
+			w.reviewIn(swiftReview)
 		}
 		from = to + 1
 	}
@@ -72,7 +75,7 @@ func swiftOver(w *planning, steps []*edge) (at int, _ *edge) {
 	target := steps[len(steps)-1].Patch.Target
 	for _, e := range w.byTarget[target] {
 		at := slices.IndexFunc(steps, func(step *edge) bool { return step.From == e.From })
-		if e.isSwift() && at >= 0 && w.usable(e) && w.pair.shipsAsUrgent(e) {
+		if e.isSwift() && at >= 0 && w.usable(e) && w.pair.shipsAsUrgent(e) && stillFits(w, e, steps[at:]) {
 			return at, e
 		}
 	}
@@ -97,6 +100,20 @@ func swiftOver(w *planning, steps []*edge) (at int, _ *edge) {
 		return at, e
 	}
 	return 0, nil
+}
+
+// stillFits reports whether the cluster's next window is long enough for what it lacks of a swift patch, and of the steps behind that.
+func stillFits(w *planning, swift *edge, steps []*edge) bool {
+	route := w.node.Route(w.pair.Cluster, w.node.Now())
+	if len(route) == 0 {
+		return false
+	}
+	last, bytes := route[len(route)-1], w.progress(swift).Lacking
+	for _, e := range steps {
+		bytes += w.progress(e).Lacking
+	}
+	window, _ := w.node.Plan().Next(last.From, last.To, last.Leaves)
+	return bytes <= window.Volume(window.Start)
 }
 
 // runsSooner reports whether a swift patch is worth its bytes. It is nil until it is built.
