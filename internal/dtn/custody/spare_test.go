@@ -2,7 +2,6 @@ package custody
 
 import (
 	"testing"
-	"time"
 
 	"lodestar/internal/dtn/bundle"
 	"lodestar/internal/dtn/contact"
@@ -37,20 +36,6 @@ func TestAnUrgentPatchIsCopiedAheadOfBulkOnceRelaysHaveFailed(t *testing.T) {
 		if net.runUntil(400); net.has(10, fix) != c.want {
 			t.Errorf("%+v: arrived %v", c, !c.want)
 		}
-	}
-}
-
-func TestIdleTimeRepeatsALargePatchOnlyOnceInAContact(t *testing.T) {
-	t.Parallel()
-	net := newNetwork(t, ample, []window{{a: 1, b: 2, start: 1, end: 41, delay: 22 * time.Minute}, {a: 2, b: 10, start: 120, end: 140}})
-	small, large := net.patch(mb/10), net.patch(20*mb)
-	net.ship(10, net.job("a", message.Routine, small), net.job("b", message.Routine, large))
-	net.mustArrive(10, large, 130)
-	repeats := func(patch message.Patch) int64 {
-		return net.count(2, func(a Arrived) bool { return a.Patch == patch.ID && a.Again }) / patch.Size
-	}
-	if repeats(small) < 2 || repeats(large) != 1 {
-		t.Errorf("the small patch was repeated %d times, and the large one %d", repeats(small), repeats(large))
 	}
 }
 

@@ -33,10 +33,6 @@ const (
 	presumedLife = 48 * time.Hour
 	// leastOdds is the least that is worth sending for.
 	leastOdds = 0.004
-	// On a long link, a piece that has probably arrived is repeated further only at odds of oddsASecond for each second that its job takes on
-	// the link, over the job's worth. Large jobs have most of the bytes, and few of the waiters. The bar falls
-	// to nothing as routes fail. See journal/idle-repeats.md.
-	oddsASecond = 0.003
 
 	// repeatsPerContact is about how often a piece may be sent in one contact.
 	repeatsPerContact = 6
@@ -49,8 +45,6 @@ const (
 type doubt struct {
 	pieces span.Set
 	odds   float64
-	// overdue is set if word of some copy should have come, and untried if the open contact has carried none.
-	overdue, untried bool
 }
 
 // hedge is a doubt worth acting on.
@@ -78,18 +72,6 @@ func (in *Input) hedges(peer *fleet.Site, jobs []*ranked, taken map[*pieces.Patc
 	// The ground would not hear of a copy from here in time, and would send its own. That
 	// is worth it only while routes fail.
 	copying := in.Fleet.Self == in.Fleet.Ground || !in.farFromGround(peer) || in.rescue() > mostRescue/3
-	// A shared patch has the odds of its first job, but any of them may lose a window without it.
-	leastWorth, pressed := 0.0, map[*pieces.Patch]bool{}
-	if peer.Contact.Delay > fleet.Nearby {
-		leastWorth = oddsASecond / float64(peer.Contact.Rate) * (1 - in.rescue()/mostRescue)
-		for _, j := range jobs {
-			if peer.Reaches[j.Cluster.Node] && !in.early(peer, j.Cluster) {
-				for _, p := range j.Patches {
-					pressed[p] = true
-				}
-			}
-		}
-	}
 	for _, j := range jobs {
 		if !peer.Reaches[j.Cluster.Node] {
 			continue
@@ -106,35 +88,30 @@ func (in *Input) hedges(peer *fleet.Site, jobs []*ranked, taken map[*pieces.Patc
 			}
 			taken[p] = taken[p].Or(wanted)
 			listed := wanted.And(peer.Has[p.Short])
-			add := func(d doubt, fresh, doubted bool) {
-				if len(d.pieces) > 0 && d.odds >= leastOdds {
-					// Each contact gives a piece that it could save a window one more try, however large its job is.
-					owed := fresh || !doubted && pressed[p] && (d.untried || d.odds >= pendingOdds) || d.overdue && d.untried
+			add := func(some span.Set, odds float64, fresh, doubted bool) {
+				if len(some) > 0 && odds >= leastOdds {
 					if len(j.lacking[i]) == 0 && len(presumed) == 0 {
-						d.odds *= deliveredOdds
+						odds *= deliveredOdds
 					}
 					if early {
-						d.odds *= earlyOdds
+						odds *= earlyOdds
 					}
-					h := hedge{d, j, p, fresh, doubted}
-					if owed || h.worth() >= leastWorth {
-						hedges = append(hedges, h)
-					}
+					hedges = append(hedges, hedge{doubt{some, odds}, j, p, fresh, doubted})
 				}
 			}
 			for _, d := range sent[p] {
-				add(doubt{d.pieces.And(wanted).Minus(listed), d.odds, d.overdue, d.untried}, false, false)
-				add(doubt{pieces: d.pieces.And(listed), odds: d.odds * stale}, false, true)
+				add(d.pieces.And(wanted).Minus(listed), d.odds, false, false)
+				add(d.pieces.And(listed), d.odds*stale, false, true)
 				wanted = wanted.Minus(d.pieces)
 			}
-			add(doubt{pieces: wanted.And(listed), odds: stale}, false, true)
+			add(wanted.And(listed), stale, false, true)
 			if j.Cluster == peer || copying && in.Now.Sub(j.Since) < presumedLife {
-				add(doubt{pieces: wanted.Minus(listed).And(presumed), odds: presumedOdds}, true, false)
+				add(wanted.Minus(listed).And(presumed), presumedOdds, true, false)
 			}
 			if copying || j.Cluster == peer || j.Stalled() {
 				unsent, expected := wanted.Minus(listed).Minus(presumed), b.expectedAt(peer, p)
-				add(doubt{pieces: unsent.And(expected), odds: 1}, true, false)
-				add(doubt{pieces: unsent.Minus(expected), odds: first}, true, false)
+				add(unsent.And(expected), 1, true, false)
+				add(unsent.Minus(expected), first, true, false)
 			}
 		}
 	}
@@ -199,27 +176,27 @@ func (in *Input) doubts(peer *fleet.Site) map[*pieces.Patch][]doubt {
 		case !r.Missed.IsZero() || overdue(r.Arrives):
 			first = overdueOdds
 		}
-		doubts[r.Patch] = withCopy(doubts[r.Patch], doubt{span.Set{r.Span}, first, first == overdueOdds, r.Created.Before(c.Start)}, again)
+		doubts[r.Patch] = withCopy(doubts[r.Patch], span.Set{r.Span}, first, again)
 	}
 	return doubts
 }
 
-// withCopy notes that some pieces were sent once more. They have the odds given if
-// that was the first time, and otherwise theirs are multiplied by again.
-func withCopy(doubts []doubt, sent doubt, again float64) []doubt {
-	moved := []doubt{sent}
+// withCopy notes that some pieces were sent once more. Their odds become first if
+// that was the first time, and are otherwise multiplied by again.
+func withCopy(doubts []doubt, sent span.Set, first, again float64) []doubt {
+	moved := []doubt{{sent, first}}
 	for k, d := range doubts {
-		if both := d.pieces.And(sent.pieces); len(both) > 0 {
+		if both := d.pieces.And(sent); len(both) > 0 {
 			odds := d.odds * again
 			if odds > 0 {
 				odds = max(odds, leastOdds)
 			}
 			doubts[k].pieces, moved[0].pieces = d.pieces.Minus(both), moved[0].pieces.Minus(both)
-			moved = append(moved, doubt{both, odds, d.overdue || sent.overdue, sent.untried})
+			moved = append(moved, doubt{both, odds})
 		}
 	}
 	for _, m := range moved {
-		if k := slices.IndexFunc(doubts, func(d doubt) bool { return d.odds == m.odds && d.overdue == m.overdue && d.untried == m.untried }); k >= 0 {
+		if k := slices.IndexFunc(doubts, func(d doubt) bool { return d.odds == m.odds }); k >= 0 {
 			doubts[k].pieces = doubts[k].pieces.Or(m.pieces)
 		} else if len(m.pieces) > 0 {
 			doubts = append(doubts, m)
