@@ -52,3 +52,36 @@ All 44 profiles ran once on d3260ed7, with `--jobs 13` on 32 cores, in 15 minute
 | `disks` | P46, `history-true`, twice | The rule. A rollback to a deploy that never passed has a probation, and is `replaced` if that is cut short. The rule allowed that only of a deploy |
 
 A second reader agreed from the records and the manual, found both new cases too wide, narrowed them, and added two plants for each. The two records then passed, and the 76 plants that they can bear were caught. The run was not played again, and no further reader saw the narrowed rules.
+
+## The stage on speed
+
+### Testers
+Each was a model that had written none of what it tried, and had 15 to 35 minutes. "New" means that a change of this stage brought it. The first tester tried the earlier stage's last fixes.
+
+| Part | Finds | New | What they were | Still open |
+|---|--:|--:|---|--:|
+| The first stage's last fixes | 9 | | Groups, Kubernetes backups, a slow ground's samples, `convert` | 0 |
+| One reading, hotfixes over volumes, a slow clock, marks | 9 | 1 | Three more ways for a hotfix to lose writes; a restart that needed its manifest | 1 |
+| Spare trees, packs, TLS buffers and the encoder | 3 | 2 | A spare held an outbox's room, and an app's inodes | 0 |
+| The wide ground, and room at a relay | 4 | 2 | Readers stalled urgent commands; a watch had no cursor | 1 |
+| The return of dumps, hotfixes, jobs and hooks | 6 | 5 | An older dump and another site's were loaded | 1 |
+| Freezes, groups, and a hotfix that awaits a deploy | 6 | 4 | The hotfix was lost or held up | 2 |
+| Room at a site, the spill, and patches that are given up | 1 | 1 | Files were counted against the wrong disk | 1 |
+| Swift patches, and narrower replanning | 2 | 2 | A missed window; a paid link's bytes | 0 |
+
+That is 40 finds, and at least 17 came from this stage's changes. None showed a change for speed losing data, or starting wrong bytes.
+
+These had no tester: the fixes of the last four testers' finds, 54d55c31 (a hard link's time) and 17f47784 (a small urgent patch's spare copy). [Fewer idle repeats](idle-repeats.md) had none, and were taken out. The tester of narrower replanning did not confirm that any site was passed over. The tester of dumps did not try three controllers.
+
+### Changed checkers
+| Change | Second reader | Then |
+|---|---|---|
+| The stand-in's check leaves out the row of its new real site, which `wait` judges, and counts that site | As strict for every site that it had | |
+| The search's model lets a deploy fall back to any good release that is still there | None | |
+| Two tests that demanded a bug were replaced: a group's room, and old code with later Files | None | |
+
+### Runs
+- **Soaks:** 267 releases in 85 minutes on 1099a391, and 238 in 75 on 42fb9f01, with no fault. The second began before the changes to room, dumps and delivered patches, and its releases are too small for spares.
+- **Two days of the whole fleet** [kept every promise](the-full-day.md).
+- **Seed 993473, under the race detector,** on b6dca84a: `heavy`, `parts`, `sharing` and `images`, beside other work at a load of 110 to 130. No race was reported, and 31 promises held. **P34 broke 14 times in `sharing`,** where deploys got no answer in 30 s, and that profile did not reach its faults of decoders. The detector and the load may be the cause, which was not shown.
+- **CI** passed on 522f473c in 2,741 s, beside seven lanes.

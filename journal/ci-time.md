@@ -32,3 +32,12 @@ Runs had grown to 916 to 1,188 s, at loads of 200, and each saved seed added to 
 - **The manual's `lab sim` block ran out of its four minutes** twice under the race detector. It is six seconds of work without that.
 - **A submission waited 4.1 s for a frozen leader,** against the test's 3 s, which is checked only without the race detector.
 - **Not traced:** once, in `TestThisVersionMixesWithTheReleasedOneInEveryRole`, a healthy program on trial under 2.0's guard got SIGKILL. That guard sends it only after SIGTERM, and none was logged. Process ids were being reused quickly, so a kill by a stale id from another fleet on the machine is our guess. `Pdeathsig` was a second suspect: Linux sends it when the *thread* that forked ends, and Go ends a thread on which a locked goroutine returns. All three uses had that flaw, and now fork on a lasting thread (`procs.StartTethered`). It does not explain this kill, though: only the runtimes end threads, and a guard starts none.
+
+## 4.1
+
+CI took 1,835 s. The 500 seeds are only about 2,000 processor seconds, with no hot spot; they ended late because they yield to the tests with real processes. These changes were not timed apart:
+
+- A test that waits by starting a program pauses for twice as long as that took, up to half a second. Each such test had kept a processor busy.
+- `go test` no longer repeats `go vet`, and the older releases are built after their shared libraries.
+- The open bugs' scripts run beside `smoke`, which mostly sleeps.
+- Drawn searches stay out of the race detector's sample, and run whole without it. One fell into the sample as tests were added, and took 26 minutes.

@@ -18,7 +18,7 @@ No field is new. A leader of 4.0 takes such a patch for a merged one, which it c
 In `TestAnUrgentReleaseDoesNotWaitForTheDecodingOfEarlierOnes`, a fix behind 30 MB is 71 s late and not 280, for 163 MB on the links and not 60. If the trunk fails with half of the swift patch across, it is 320 s late.
 
 ## Fresh draws
-These are simulated minutes with real costs, as `lab sim` scores them, at 00e00f41 or just before. They include [waiting for room](waiting-for-room.md) and [fewer repeats](idle-repeats.md). No promise broke.
+These are simulated minutes with real costs, as `lab sim` scores them, at 00e00f41 or just before. They include [waiting for room](waiting-for-room.md) and [fewer repeats](idle-repeats.md), which were then taken out. The draws were not played again. No promise broke.
 
 | | Urgent p99 | Urgent mean | Of that, decoding | Routine p99 | Mean of all | Link GB | Refused GB |
 |---|--:|--:|--:|--:|--:|--:|--:|

@@ -4,7 +4,7 @@ Each row has the last figure, and links to its method. A goal that is not here w
 
 ## 4.1
 
-These stand after the first stage on bugs. [The checks](checks-of-4.1.md) have the runs.
+These stand after the first stage on bugs, and the one on speed. [The checks](checks-of-4.1.md) have the runs.
 
 | Goal | Result | What holds it |
 |---|---|---|
@@ -16,7 +16,10 @@ These stand after the first stage on bugs. [The checks](checks-of-4.1.md) have t
 | Half an hour there at five times the mean rate | Ten and a half minutes, with every row right | One run could take 15 minutes. An urgent deploy waited 37 s behind an urgent release to all |
 | `relay-full`: an urgent p99 of 7 minutes | [13.6, against 4.0's 26.7](decoding-before-urgent-work.md#fresh-draws) | Hundreds of megabytes of earlier versions on the last hop |
 | `deep-ops`: 0.7 of 4.0's urgent mean | [1.00](decoding-before-urgent-work.md#fresh-draws) | Earlier versions that do not fit their window |
-| `ack-loss`: 0.88 of 4.0's link bytes, and no later | [0.91, with a mean of 1.04](idle-repeats.md#fresh-draws) | One repeat is kept, since it can save a window |
+| `ack-loss`: 0.88 of 4.0's link bytes, and no later | [A rule gave 0.91, and was taken out](idle-repeats.md) | The mean was 1.04 of 4.0's, and the urgent mean 1.17 |
+| Real software: installs and upgrades in 1.9 and 0.7 of the best tool's time | [Five installs take 2.2 to 2.4](the-bytes-way.md#whole-installs), and [one upgrade 0.63 to 0.83](spare-trees.md#timed-again-on-a-quiet-computer). The other upgrades were not timed | Eight nodes share eight cores, and the link begins only after the save |
+| One agent's processor time: 0.7 of 4.0's for an upgrade, and 0.3 for an edit | [0.60 and 0.46](spare-trees.md#timed-again-on-a-quiet-computer) with deploys seconds apart; about 0.3 for an edit once the spare is ready | The reading that each start is promised, and making the spare |
+| Each change's own gain, and a tester for each | Several were timed only together. [Some late fixes had no tester](checks-of-4.1.md#the-stage-on-speed) | Time, and one place for testers while seven lanes worked |
 | 200 machines: an install, an upgrade and an edit in 3, 5 and 6 times the limit, with 2 as the aim | [2.0, 6.1 and 3.9](the-site-of-200.md), against 4.0's 2.6, 7.7 and 12 on the same computers. One upgrade of three took 9.8 | A line moves at 15 to 20 MB/s, files are laid out only afterwards, each machine fetches the whole manifest, and one stalled disk holds up its line |
 | The brief's fleet at real sizes | [A day with every promise kept](the-full-day.md), at a fifteenth of the sizes and 90 times the speed | A ground replica would need about 340 GB, and had 25 |
 | The seeds draw own artifacts, and check that a refused request saved nothing | Not built | Tests of the ledger and of three replicas do |

@@ -1,5 +1,7 @@
 # Which pieces idle time repeats
 
+**This rule was taken out.** It is in 00e00f41, with an amendment in 17f47784. It saved 9% of the bytes on free links, but the urgent mean was 17% later on fresh draws, `storm` was later with each variant, and no tester reached it. Lateness is the number, and idle time on a free link costs nothing.
+
 **Problem.** On `ack-loss` the links carried 1.5 times the bytes needed. We took that for the lost acknowledgements.
 
 **The trace** marked each piece with why it was sent. In one draw, 29% of all bytes were spare copies that the relay had already, all on the trunk of 22 minutes. Only 3% were repeats at the odds of an overdue answer. The rest went at odds under 0.1, most under 0.03: third and later copies within one contact, and pieces that the relay had listed hours before. The least odds, 0.004, were tested before the factors for a patch that is early or should have been delivered, so some went at 0.001. Size played no part, and a few large jobs had most of the bytes.

@@ -31,6 +31,24 @@
 
 The machine's stage took 0.4 to 0.5 s of an edit, from 1.2 to 2.0, and 0.8 to 0.9 s of an upgrade, from 1.3 to 1.8. In an install it took 1.1, 3.6 and 2.5 s, against 2.0, 0.9 and 1.7, and we did not find out why. The three changes were not timed apart, and no other tool was timed.
 
+## Timed again, on a quiet computer
+
+531e4371 and b6dca84a ran `fullsize env` unchanged, in turn, on eight cores of an EPYC that ran nothing else. With its two seconds of rest, the edit comes while the spare is still being made. 4.0's first run met a slow disk.
+
+| | 4.0 | Now | Ratio of medians |
+|---|--:|--:|--:|
+| Install, seconds | 19.3, 13.1, 12.1 | 13.0, 11.9, 13.8 | 0.99 |
+| Edit | 3.0, 2.1, 1.9 | 1.5, 1.7, 1.6 | 0.76 |
+| Upgrade | 16.4, 8.9, 8.5 | 8.5, 7.2, 7.7 | 0.87 |
+| The agent's core-seconds: install | 14.6, 5.8, 5.4 | 5.4, 5.3, 5.7 | 0.93 |
+| Edit | 8.8, 4.6, 4.5 | 2.1, 2.2, 1.7 | 0.46 |
+| Upgrade | 12.0, 7.0, 7.0 | 4.9, 4.1, 4.2 | 0.60 |
+| Time over the best tool's, in the same run: install | 4.18, 2.77, 2.51 | 2.77, 2.53, 2.95 | |
+| Edit | 0.92, 0.64, 0.63 | 0.50, 0.54, 0.51 | |
+| Upgrade | 1.64, 0.82, 0.85 | 0.83, 0.63, 0.77 | |
+
+**The install is no quicker.** Its patch is made 1.6 s sooner, and then waits for the link and the machine.
+
 ## What failed
 
 Testers found three bugs in these changes within the hour: [a restart needed the manifest](bugs/restart-needs-its-manifest.md), and [a spare held an outbox's room and an app's inodes](bugs/spare-tree-holds-room.md).

@@ -926,3 +926,4 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A path's bytes changed, and its time did not](hard-link-keeps-an-old-time.md)
 - [Readers of urgent rows held up urgent commands](urgent-readers-held-up-commands.md)
 - [A carrier passed a budget that had been lowered](lowered-budget-was-passed.md)
+- [A swift patch cost an urgent fix its window](swift-patch-cost-a-window.md)
