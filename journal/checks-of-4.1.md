@@ -68,10 +68,11 @@ Each was a model that had written none of what it tried, and had 15 to 35 minute
 | Freezes, groups, and a hotfix that awaits a deploy | 6 | 4 | The hotfix was lost or held up | 2 |
 | Room at a site, the spill, and patches that are given up | 1 | 1 | Files were counted against the wrong disk | 1 |
 | Swift patches, and narrower replanning | 2 | 2 | A missed window; a paid link's bytes | 0 |
+| The fixes of the last four's finds, and a small urgent patch's spare copy | 4 | 2 | A store under `HOME`; a first dump; second instances of the hotfix and the window | 2 |
 
-That is 40 finds, and at least 17 came from this stage's changes. None showed a change for speed losing data, or starting wrong bytes.
+That is 44 finds, and at least 19 came from this stage's changes. None showed a change for speed losing data, or starting wrong bytes.
 
-These had no tester: the fixes of the last four testers' finds, 54d55c31 (a hard link's time) and 17f47784 (a small urgent patch's spare copy). [Fewer idle repeats](idle-repeats.md) had none, and were taken out. The tester of narrower replanning did not confirm that any site was passed over. The tester of dumps did not try three controllers.
+The fixes of the last tester's finds had no tester, and nor had those of a lowered budget and a rollback's backup. [Fewer idle repeats](idle-repeats.md) had none, and were taken out. The tester of narrower replanning did not confirm that any site was passed over. The tester of dumps did not try three controllers.
 
 ### Changed checkers
 | Change | Second reader | Then |

@@ -116,16 +116,17 @@ func TestAHotfixLetsASmallUrgentDeployBeginFirst(t *testing.T) {
 		urgent           int64
 		rollback, paused bool
 		crashes, slow    bool
-		staged           bool
+		staged, sick     bool
 		want             string
 	}{
-		"a small one":         {urgent: 10, want: "fix"},
-		"most of the bytes":   {urgent: 200, want: "old"},
-		"one that is paused":  {urgent: 10, paused: true, want: "old"},
-		"one that crashes":    {urgent: 10, crashes: true, want: "old"},
-		"a long minHealthy":   {urgent: 10, slow: true, want: "fix"},
-		"a staged removal":    {urgent: 10, staged: true, want: "fix"},
-		"a rollback's hotfix": {urgent: 10, rollback: true, want: "fix"},
+		"a small one":               {urgent: 10, want: "fix"},
+		"most of the bytes":         {urgent: 200, want: "old"},
+		"one that is paused":        {urgent: 10, paused: true, want: "old"},
+		"one that crashes":          {urgent: 10, crashes: true, want: "old"},
+		"one that is never healthy": {urgent: 10, sick: true, want: "old"},
+		"a long minHealthy":         {urgent: 10, slow: true, want: "fix"},
+		"a staged removal":          {urgent: 10, staged: true, want: "fix"},
+		"a rollback's hotfix":       {urgent: 10, rollback: true, want: "fix"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -142,6 +143,9 @@ func TestAHotfixLetsASmallUrgentDeployBeginFirst(t *testing.T) {
 			save("fix", c.urgent, func(d *api.Submission) {
 				if d.Priority = new(message.Urgent); c.crashes {
 					d.Spec = intent(0, "fix", "APP=crash").Spec
+				} else if c.sick {
+					d.Spec = intent(0, "fix", "APP=sick").Spec
+					d.Spec.Rollout.Deadline = spec.Duration(5 * time.Minute)
 				} else if c.slow {
 					d.Spec.Rollout.MinHealthy, d.Spec.Rollout.Deadline = spec.Duration(20*time.Hour), spec.Duration(30*time.Hour)
 				}

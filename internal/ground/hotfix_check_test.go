@@ -154,6 +154,7 @@ func TestAHotfixMayNotSendTheOldImageToAnotherStore(t *testing.T) {
 		{"/old", "", "/old #2", "STORE=/old", "STORE is new"},
 		{"", "STORE=/lodestar/data/db", "#2", "", "its spec.env.STORE names"},
 		{"", "V=17 STORE=$(LODESTAR_DATA)/$(V)", "#2", "V=18 STORE=$(LODESTAR_DATA)/$(V)", "moves from /lodestar/data/17"},
+		{"", "STORE=$(HOME)/17", "#2", "STORE=$(HOME)/18", "moves from /lodestar/data/17"},
 		{"/old V=17", "STORE=/old/$(V)", "/old #2", "V=18 STORE=/old/$(V)", "moves from /old/17"},
 		{"/old", "DIR=/old STORE=$(DIR)/17", "/old #2", "DIR=/old STORE=$(DIR)/18", "moves from /old/17"},
 		{"/old", "STORE=/old/$(LODESTAR_APP)/17", "/old #2", "STORE=/old/$(LODESTAR_APP)/18", "STORE moves from"},

@@ -927,3 +927,4 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [Readers of urgent rows held up urgent commands](urgent-readers-held-up-commands.md)
 - [A carrier passed a budget that had been lowered](lowered-budget-was-passed.md)
 - [A swift patch cost an urgent fix its window](swift-patch-cost-a-window.md)
+- [A hotfix lost writes if its store's path was written with `$(HOME)`](hotfix-moved-a-store-under-home.md)

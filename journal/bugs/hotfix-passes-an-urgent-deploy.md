@@ -14,4 +14,4 @@ Not built: a third generation, with the settings at once and the urgent code lat
 
 **Test.** `TestAHotfixLetsASmallUrgentDeployBeginFirst`.
 
-**The first fix lost the hotfix.** A tester showed that it waited only until that deploy had begun, and then took its code untried. If that crashed, the sound settings were reverted with it. The hotfix now waits until the deploy has ended, and so goes onto the good release after a revert. It waits no more than three minutes from the last progress: the tester next showed it waiting out a `minHealthy` of two hours. A deploy that fails later than that still takes the hotfix with it. A removal that was only staged also made the ground stop sending that deploy first, and no longer does. The same test has these cases.
+**The first fix lost the hotfix.** A tester showed that it waited only until that deploy had begun, and then took its code untried. If that crashed, the sound settings were reverted with it. The hotfix now waits until the deploy has ended, and so goes onto the good release after a revert. It waits no more than three minutes from the last progress: the tester next showed it waiting out a `minHealthy` of two hours. That became 15 while no instance is healthy, after another tester lost the hotfix to a deploy that failed at its deadline of five. A deploy that fails later than that still takes the hotfix with it. A removal that was only staged also made the ground stop sending that deploy first, and no longer does. The same test has these cases.

@@ -6,4 +6,4 @@
 
 **Fix.** It is reviewed each minute, and recalled if the next window does not hold both it and the steps behind it.
 
-**Test.** The tester's script passed once with the fix. There is no test in Go yet.
+**Test.** The tester's script passed once with the fix. There is no test in Go yet. Only the last hop is weighed, and another tester showed the same with a trunk's window. That is open.

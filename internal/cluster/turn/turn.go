@@ -18,7 +18,7 @@ import (
 // newer generation displaces it after all.
 const StallAfter = 15 * time.Minute
 
-// urgentTrial is how long a hotfix waits for the deploy that it awaits to make progress, whatever its minHealthy.
+// urgentTrial is how long a hotfix waits for a deploy that has a healthy instance, whatever its minHealthy.
 const urgentTrial = 3 * time.Minute
 
 // View is what the leader knows that bears on one app's turns, at one moment.
@@ -110,7 +110,7 @@ func (v *View) Obstacle(intent message.Intent) (reason message.Reason, waits boo
 func (v *View) awaitsUrgent(generation uint64) bool {
 	r := v.Record
 	if generation <= max(r.Generation, r.Floor.Generation) {
-		return generation == r.Generation && r.Phase.InProgress() && !r.Behind() && v.waits(v.Place.Progressed+urgentTrial-v.Elapsed)
+		return generation == r.Generation && r.Phase.InProgress() && !r.Behind() && v.waits(v.Place.Progressed+trialOf(v.Place)-v.Elapsed)
 	}
 	at, filed := slices.BinarySearchFunc(r.Waiting, generation, app.ByGeneration)
 	if !filed {
@@ -121,6 +121,16 @@ func (v *View) awaitsUrgent(generation uint64) bool {
 	_, waits := arrived.Obstacle(r.Waiting[at])
 	v.Clock = arrived.Clock
 	return !waits
+}
+
+// trialOf is how long a hotfix waits for the rollout under way to make progress.
+func trialOf(v *place.View) time.Duration {
+	version := v.Record.Version
+	isHealthy := func(s *place.Slot) bool { return version != nil && s.Version == version.ID && s.Phase >= order.Healthy }
+	if slices.ContainsFunc(v.Present(), isHealthy) {
+		return urgentTrial
+	}
+	return StallAfter
 }
 
 // yields reports whether an unfinished generation gives way to a newer one.

@@ -101,7 +101,7 @@ func (p place) isLogMovedFrom(was place) bool {
 }
 
 // filledIn lists an app's settings and its image's variables, with their references filled in.
-// Of Lodestar's own variables, only the data directory is known. The others stand as ${NAME}.
+// Of Lodestar's own variables, only the data directory is known, which is HOME too unless that is set. The others stand as ${NAME}.
 func filledIn(a App, image Image) []referrer {
 	env, variables := map[string]string{}, map[string]string{}
 	maps.Copy(env, image.Env)
@@ -111,6 +111,7 @@ func filledIn(a App, image Image) []referrer {
 			variables[name] = "${" + name + "}"
 		}
 	}
+	variables["HOME"] = ContainerData
 	maps.Copy(variables, env)
 	variables["LODESTAR_DATA"], a.Derived.FillsEnv = ContainerData, true
 	variables = a.ExpandEnv(variables, image.Env)
