@@ -68,7 +68,7 @@ Each was a model that had written none of what it tried, and had 15 to 35 minute
 | Freezes, groups, and a hotfix that awaits a deploy | 6 | 4 | The hotfix was lost or held up | 2 |
 | Room at a site, the spill, and patches that are given up | 1 | 1 | Files were counted against the wrong disk | 1 |
 | Swift patches, and narrower replanning | 2 | 2 | A missed window; a paid link's bytes | 0 |
-| The fixes of the last four's finds, and a small urgent patch's spare copy | 4 | 2 | A store under `HOME`; a first dump; second instances of the hotfix and the window | 2 |
+| The fixes of the last four's finds, and a small urgent patch's spare copy | 4 | 2 | A store under `HOME`; a first dump; second instances of the hotfix and the window | 1 |
 
 That is 44 finds, and at least 19 came from this stage's changes. None showed a change for speed losing data, or starting wrong bytes.
 

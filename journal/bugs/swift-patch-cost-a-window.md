@@ -4,6 +4,6 @@
 
 **Cause.** A swift patch that had been shipped was never weighed again.
 
-**Fix.** It is reviewed each minute, and recalled if the next window does not hold both it and the steps behind it.
+**Fix.** It is reviewed each minute, and recalled if any window on its way does not hold both it and the steps behind it. The first fix weighed only the last hop, and another tester showed the same with a trunk's window.
 
-**Test.** The tester's script passed once with the fix. There is no test in Go yet. Only the last hop is weighed, and another tester showed the same with a trunk's window. That is open.
+**Test.** Two testers' scripts passed once each with the fix. There is no test in Go yet.

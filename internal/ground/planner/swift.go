@@ -102,18 +102,19 @@ func swiftOver(w *planning, steps []*edge) (at int, _ *edge) {
 	return 0, nil
 }
 
-// stillFits reports whether the cluster's next window is long enough for what it lacks of a swift patch, and of the steps behind that.
+// stillFits reports whether each window on the way to the cluster is long enough for what it lacks of a swift patch, and of the steps behind that.
 func stillFits(w *planning, swift *edge, steps []*edge) bool {
 	route := w.node.Route(w.pair.Cluster, w.node.Now())
-	if len(route) == 0 {
-		return false
-	}
-	last, bytes := route[len(route)-1], w.progress(swift).Lacking
+	bytes := w.progress(swift).Lacking
 	for _, e := range steps {
 		bytes += w.progress(e).Lacking
 	}
-	window, _ := w.node.Plan().Next(last.From, last.To, last.Leaves)
-	return bytes <= window.Volume(window.Start)
+	for _, hop := range route {
+		if window, _ := w.node.Plan().Next(hop.From, hop.To, hop.Leaves); bytes > window.Volume(window.Start) {
+			return false
+		}
+	}
+	return len(route) > 0
 }
 
 // runsSooner reports whether a swift patch is worth its bytes. It is nil until it is built.
