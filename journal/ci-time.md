@@ -41,3 +41,4 @@ CI took 1,835 s. The 500 seeds are only about 2,000 processor seconds, with no h
 - `go test` no longer repeats `go vet`, and the older releases are built after their shared libraries.
 - The open bugs' scripts run beside `smoke`, which mostly sleeps.
 - Drawn searches stay out of the race detector's sample, and run whole without it. One fell into the sample as tests were added, and took 26 minutes.
+- The tests of `replica` start at once. They had begun near the end, and run for minutes on an idle machine.
